@@ -106,8 +106,8 @@ class Overview(Struct, frozen=True):
     racks: int
     next_rack: int | None  # the first of the next page, if there is one
     servers_in_maintenance: int
-    links: list[LinkView]  # of the racks that are shown, and of their pods
-    links_with_turns: int
-    colliding_links: int
-    colliding_links_by_pod: dict[int, int]
-    circles: list[Circle]  # of a few of the busiest links
+    links: list[LinkView] | None = None  # of those racks and their pods; none: not yet known
+    links_with_turns: int = 0
+    colliding_links: int = 0
+    colliding_links_by_pod: dict[int, int] = {}
+    circles: list[Circle] = []  # of a few of the busiest links

@@ -342,3 +342,12 @@ def test_unless_it_had_begun_unheard(site: Driver, width: int) -> None:
     job, done = delayed_launch(site, width, has_begun=True)
     assert (site.state_of(job), StopTask in done) == ("running", False)
     assert not any(desired(site.state, server).launches[0].stop for server in range(width))
+
+
+def test_the_answer_to_a_reservation_does_not_judge_very_many_jobs(
+    site: Driver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("hocket.scheduler.core.calendar.changes.MOST_JUDGED", 1)
+    for server in 0, 1:
+        site.run(ENDLESS, server)
+    assert "which of its servers' 2 jobs may run into it" in site.do(maintenance()).message

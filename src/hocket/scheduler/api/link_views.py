@@ -73,6 +73,7 @@ class LinkLoads:
             tuple[str, int, tuple[Outflows, ...]], dict[int, float]
         ] = {}  # by job, version and flows
         self._latest: Survey | None = None
+        self._drawn_s = -math.inf
         self._next: asyncio.Task[Survey] | None = None
 
     async def survey(self, state: State) -> Survey:
@@ -93,6 +94,13 @@ class LinkLoads:
             taken = await asyncio.shield(self._next)
             if is_own:
                 return taken
+
+    def due_to_be_drawn(self, survey: Survey) -> list[str]:
+        """The jobs on the busiest links, unless an overview has just fetched their loops."""
+        if now_s() - self._drawn_s < LINK_LOADS_FRESH_S:
+            return []
+        self._drawn_s = now_s()
+        return sorted({job.id for n in survey.fights.busiest for job, _ in survey.loads[n]})
 
     async def _take_survey(self, state: State) -> Survey:
         cluster, marked_gbps = state.ledger.cluster, state.ledger.changed_gbps()

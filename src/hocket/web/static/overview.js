@@ -99,9 +99,11 @@ function poolsCard({ pools }) {
   }, pools));
 }
 
-function turnsCard({ cluster, circles, links_with_turns: turns, colliding_links: collides }) {
+function turnsCard({ cluster, links, circles, links_with_turns: turns, colliding_links: collides }) {
   return card("Who takes turns with whom", legend(RING_LEGEND),
-    circles.length > 0 ? gallery(circles) : empty("No link is known to be fought over just now."),
+    circles.length > 0
+      ? gallery(circles)
+      : empty(links ? "No link is known to be fought over just now." : "The links' loads are being worked out."),
     circles.length > 0 && h("p.caption",
       `Jobs take turns on ${format.count(turns, "link")} `,
       `and are estimated to collide on ${format.number(collides)}. `,

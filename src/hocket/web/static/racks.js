@@ -26,7 +26,7 @@ function grouped(items, keyOf) {
 // A large site shows a tile for each pod, and the racks of one pod or one page at a time.
 export function rackMap(overview, pod) {
   const { cluster, links } = overview;
-  const ofRack = grouped(links, (link) => link.rack);
+  const ofRack = grouped(links ?? [], (link) => link.rack);
   const ofPod = grouped(ofRack.get(null) ?? [], (link) => link.pod);
   const racksOf = grouped(cluster.racks, (rack) => rack.pod);
   const size = overview.racks <= LARGE_TILES_UP_TO && "large";

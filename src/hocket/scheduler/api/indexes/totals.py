@@ -6,6 +6,7 @@ silent or is heard again. So it is kept as a line, in whole microseconds, and li
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 from operator import add, sub
 
 from msgspec import Struct
@@ -13,7 +14,7 @@ from msgspec.structs import astuple
 
 from hocket.scheduler.api.indexes.index import Index
 from hocket.scheduler.core.state.costs import cost_of
-from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import Changes, State
 
 Holder = tuple[str, str]  # a tenant and a user
@@ -52,7 +53,7 @@ class Totals(Index[str]):
         self.jobs = defaultdict[Holder, dict[str, Held]](dict)
         self.with_outages: set[str] = set()  # of the placed and the queued jobs
         self._holder_of: dict[str, Holder] = {}
-        return (job.id for job in self.state.jobs.values() if not job.is_finished)
+        return chain(self.state.by_state["queued"], *(self.state.by_state[it] for it in PLACED))
 
     def _touched(self, changes: Changes) -> Iterable[str]:
         yield from changes.replaced

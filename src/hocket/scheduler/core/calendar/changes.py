@@ -17,6 +17,8 @@ from hocket.scheduler.core.state.commands import ChangeReservation, Refused, Res
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
+MOST_JUDGED = 5_000  # jobs, for an answer; every replica stands still for 20 microseconds each
+
 
 def reserve(state: State, command: Reserve) -> Done:
     new = command.reservation
@@ -114,14 +116,18 @@ def _in_pod(state: State, numbers: Iterable[int], pod: int) -> list[int]:
 
 def in_the_way(state: State, entry: Reservation) -> list[str]:
     """The jobs that may still be on its servers once it has begun, and that nothing will stop."""
-    there = (
-        job for job in state.placed() if calendar.has_any(state, entry, job.latest.live_servers)
-    )
+    there = _jobs_on(state, entry)
     staying = (
         job for job in there if is_in_the_way(state, entry, job, calendar.free_s(state, job))
     )
     known = sorted((job.id for job in staying), key=id_order)
     return known + sorted(forgotten_on(state, entry).difference(known))
+
+
+def _jobs_on(state: State, entry: Reservation) -> list[Job]:
+    return [
+        job for job in state.placed() if calendar.has_any(state, entry, job.latest.live_servers)
+    ]
 
 
 def is_in_the_way(state: State, entry: Reservation, job: Job, free_s: float) -> bool:
@@ -260,7 +266,9 @@ def _enter(state: State, entry: Reservation) -> Done:
     size = sum(calendar.size_in(state, entry, pool.name) for pool in state.ledger.cluster.pools)
     told = f"The calendar has {entry.title}: {words.count(size, 'server')}"
     told += f", {entry.period}."
-    if jobs := in_the_way(state, entry):
+    if (there := len(_jobs_on(state, entry))) > MOST_JUDGED:
+        told += f" `hocket calendar` shows which of its servers' {there:,} jobs may run into it."
+    elif jobs := in_the_way(state, entry):
         told += f" {words.count(len(jobs), 'job')} may run into it, and will not be stopped: "
         told += f"{words.listing(jobs)}."
     if unheard := sorted(n for n in state.unheard if calendar.has_any(state, entry, [n])):
