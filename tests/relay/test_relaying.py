@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
-from hocket.model.job import Report
+from hocket.model.job import Outflows, Report
 from hocket.model.messages import (
     AGENT_SILENT_S,
     TO_AGENT,
@@ -19,6 +19,7 @@ from hocket.model.messages import (
     Desired,
     DoorFound,
     Exit,
+    Flows,
     Homeless,
     Measurement,
     NewEpoch,
@@ -343,6 +344,34 @@ async def test_a_relay_vouches_only_for_agents_that_it_hears_and_that_have_no_ne
     assert not roll_call.is_over()
     await scene.wait(0.3)
     assert roll_call.is_over() and list(roll_call.vouched[FIRST_RELAY]) == [0]
+
+
+@in_a_scene
+async def test_a_word_from_an_earlier_roll_call_brings_no_dead_server_back(scene):
+    await scene.wait(timeouts.SETTLED_S)
+    assert list(scene.relay.agents.vouch(timeouts.SETTLED_S)) == [0, 1, 2]
+    await outage(scene, 30.4)
+    scene.hosts[2].pings = False
+    await scene.wait(4)
+    scene.homes.append(Home(scene, 0, scene.site))
+    await scene.wait(0.5)
+    assert list(scene.relay.agents.vouch(timeouts.SETTLED_S)) == [0, 1]
+    scene.do(commands.Detached(FIRST_RELAY, (2,)))
+    await scene.wait(0.3)
+    assert scene.holders() == [FIRST_RELAY, FIRST_RELAY, None]
+
+
+@in_a_scene
+async def test_the_flows_of_an_agent_that_came_in_an_outage_reach_the_new_home(scene):
+    """It tells them once on a connection, and then not for ten minutes."""
+    job = scene.site.run(JobSpec(("train",), 16), 0, 1)
+    scene.hosts[0].end.connection_lost(None)
+    await outage(scene, 10)
+    flows = Flows(job, 1, Outflows(0, (1,), (1.0,), (-1,)))
+    scene.hosts[0] = Host(scene.relay, 0, flows)  # its status only answers a replica's orders
+    scene.homes.append(home := Home(scene, 0, scene.site))
+    await scene.wait(3)
+    home.sessions._flows.from_agent.assert_called_once_with(0, flows)
 
 
 @in_a_scene

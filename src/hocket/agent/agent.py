@@ -256,7 +256,7 @@ class Agent:
         self._connection = connection = Connection(self._receive, door.relay, door.authorities)
         patience_s = self._patience_s.get(door.relay, REPLICA_SILENT_S)
         self._stale_s = time.monotonic() + max(patience_s, AGENT_SILENT_S)
-        heard_s = self._contact_s[1] if self._contact_s else time.monotonic()
+        heard_s = self._last_contact_s()
         try:
             await connection.open(door.host, door.port, door.tls, patience_s)
             self._patience_s.clear()
@@ -350,7 +350,7 @@ class Agent:
 
     def _look_for_stalls(self) -> None:
         news: Sequence[Event] = ()
-        if self._stalls and self.state.registered:
+        if self._stalls and self.state.registered and not self._is_homeless:
             with contained("look for stalls"):
                 news = self._stalls.look(self.state.launches, time.monotonic())
         for event in news:
@@ -391,6 +391,8 @@ class Agent:
         if not self._is_homeless:
             self._is_homeless = True
             log.warning("Waiting for %s to reach a replica.", self._door)
+        if self._stalls:  # what cuts the relay off may also part a job's servers
+            self._stalls.note_cut(self._last_contact_s())
         if is_scout:
             doors = [door for door in (*self._relays, *self._replicas) if door is not self._door]
         elif connection.may_be_revoked and random.random() < PING_EVERY_S / TRY_REPLICA_S:
@@ -407,6 +409,9 @@ class Agent:
             connection.send(DoorFound())
             if connection.may_be_revoked:
                 connection.close("it has no fresh pass, and another door is open")
+
+    def _last_contact_s(self) -> float:
+        return self._contact_s[1] if self._contact_s else time.monotonic()
 
     def _note_contact(self, pinged_s: float) -> None:
         """A replica that is out of touch closes the connection before it answers twice."""
