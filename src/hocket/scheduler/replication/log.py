@@ -60,7 +60,7 @@ from hocket.store.layout import (
 from hocket.store.layout import Manifest as Manifest
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
-CHUNKS_A_READ = 16
+CHUNKS_A_READ = 32
 MOST_ENTRIES_A_READ = 512
 
 _END = 10**19

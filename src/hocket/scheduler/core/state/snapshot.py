@@ -19,7 +19,7 @@ from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.unchecked import twin_of
 
-CHUNK_BYTES = 256 * 1024  # everything else waits while one is made, for about 2 ms
+CHUNK_BYTES = 128 * 1024  # a backup stores seven in one write, which etcd limits to 1.5 MiB
 _RECORDS_A_FRAME = 50
 
 _Record = TypeVar("_Record")
