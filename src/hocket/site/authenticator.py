@@ -14,6 +14,7 @@ import math
 import os
 import time
 from collections.abc import Mapping
+from functools import lru_cache
 from pathlib import Path
 from typing import Annotated
 
@@ -28,6 +29,12 @@ REREAD_S = 1.0
 _Revoked = dict[Annotated[str, Meta(max_length=64)], Annotated[int, Meta(ge=0, le=2**53)]]
 
 log = logging.getLogger(__name__)
+
+
+@lru_cache(64)
+def _secret(key: bytes, names: str) -> bytes:
+    """Each server of a gang gets the same."""
+    return hmac.digest(hmac.digest(key, b"secrets", "sha512"), names.encode(), "sha256")
 
 
 class Authenticator:
@@ -61,9 +68,7 @@ class Authenticator:
 
     def secret_for(self, *names: object) -> bytes:
         """32 bytes that every replica can work out from these names, and nobody else."""
-        return hmac.digest(
-            hmac.digest(self._key, b"secrets", "sha512"), ascii(names).encode(), "sha256"
-        )
+        return _secret(self._key, ascii(names))
 
     def learn(self, revoked_ms: Mapping[str, int]) -> None:
         """Adds to the known revocations.

@@ -15,6 +15,8 @@ from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents import reporter
 from hocket.scheduler.agents.sessions import Sessions
+from hocket.scheduler.core.servers import launches
+from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_outcome import EXITS
@@ -198,3 +200,23 @@ def test_long_exits_are_split_among_commands(monkeypatch):
 @pytest.mark.parametrize("numbers", [[], [0], [7, 8, 9], [5, 131_071], range(3, 100_000, 12)])
 def test_a_bitmap_gives_back_its_numbers(numbers):
     assert list(Bitmap.of(set(numbers))) == list(numbers)
+
+
+def test_launches_that_share_their_common_part_are_as_if_each_were_made_alone(monkeypatch):
+    site, job = gang()
+
+    def all_launches(least_width):
+        monkeypatch.setattr(launches, "LEAST_KEPT_WIDTH", least_width)
+        return [desired(site.state, number) for number in range(WIDTH)]
+
+    steps = (
+        lambda: site.ready(job, *range(WIDTH)),
+        lambda: site.report(4, job),
+        lambda: site.fence(7),
+    )
+    for step in steps:
+        step()
+        shared = all_launches(2)
+        with monkeypatch.context() as patch:
+            patch.setattr(launches, "_kept", {})
+            assert shared == all_launches(99)

@@ -47,10 +47,15 @@ def with_crash_counted(job: Job) -> Job:
 
 
 def before_recovery(state: State, job: Job) -> Job:
-    """A wide job meets faults of the hardware every few minutes, which is not early for it."""
+    """A wide job meets faults of the hardware every few minutes, which is not early for it.
+
+    Its wait then counts from the order to stop, and so is mostly over when its last task has gone.
+    """
     if hardware.came_soon(job):
         return before_restart(state, job.with_backoff(soon_faults=job.backoff.soon_faults + 1))
-    return before_restart(state, job.with_backoff(wait_s=0.0))
+    until_s = job.latest.stopped_uptime_s + FIRST_BACKOFF_S
+    until_s = until_s if until_s > state.ledger.uptime_s else 0.0
+    return job.with_backoff(wait_s=FIRST_BACKOFF_S, until_s=until_s)
 
 
 def before_restart(state: State, job: Job) -> Job:

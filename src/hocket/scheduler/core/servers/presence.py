@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from hocket.model import size_range, words
+from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.messages import (
     MAX_LOST_PEERS,
@@ -18,11 +18,9 @@ from hocket.model.messages import (
     TaskStatus,
 )
 from hocket.model.relays import holder_name
-from hocket.model.resources import ServerSize
 from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import (
     expected_ends,
-    gang_ports,
     hangs,
     late_evidence,
     measuring,
@@ -31,11 +29,9 @@ from hocket.scheduler.core.attempts import (
     stop_proposals,
     task_warnings,
     tasks,
-    ticketing,
 )
-from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.servers import replaced_machines
-from hocket.scheduler.core.state import elements, parts, tickets
+from hocket.scheduler.core.servers.launches import launch_of
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import (
     Detached,
@@ -48,7 +44,6 @@ from hocket.scheduler.core.state.commands import (
     SilentServer,
     Unintelligible,
 )
-from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
@@ -59,7 +54,7 @@ NEW_GANG_S = 60.0  # its tasks may not have heard that all have begun
 
 def desired(state: State, number: int, keys: Keys = PUBLIC_KEYS) -> Desired:
     server, ledger = state.servers[number], state.ledger
-    launches = tuple(_launch(state, task, keys) for task in server.tasks)
+    launches = tuple(launch_of(state, task, keys) for task in server.tasks)
     spared = tuple(job for job in server.spared if _may_finish(state, job))
     stamp, width = (
         (ledger.epoch, ledger.position),
@@ -98,64 +93,6 @@ def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
     if may_miss_some:
         return f"jobs may still run at {server.address}; if that machine is off, fence the server"
     return ""
-
-
-def _launch(state: State, task: Task, keys: Keys) -> Launch:
-    job, cluster = state.jobs[task.job], state.ledger.cluster
-    steered = cluster.routing == "probed"
-    opened = elements.spec_to_run(state, job, keys)
-    spec = opened or state.scripts.whole(job.spec)
-    if job.scale < 1:
-        spec = size_range.at_size(spec, job.accelerators)
-    if job.time_left_s != spec.time_limit_s:
-        spec = replace(spec, time_limit_s=job.time_left_s)
-    attempt, row, orders = job.latest, state.row_of(task), orders_of(job)
-    if not (opened or row.started or orders.stop):  # it was placed before its key went
-        orders = orders._replace(too_late=True)
-    has_paths = (
-        steered or (cluster.routing == "pinned" and attempt.detours) or not cluster.paths_known
-    )
-    return Launch(
-        job=job.id,
-        attempt=job.attempt,
-        withdrawn=job.totals.withdrawn,
-        node_rank=task.node_rank,
-        key=job.key,
-        user=job.user,
-        spec=spec,
-        slots=task.slots,
-        seat=task.seat,
-        borrows=job.borrows,
-        peers=attempt.peers,
-        gang_port=attempt.gang_port,
-        taken_ports=gang_ports.of_others(state, job, row.server),
-        version=job.version,
-        plan=own_part(job.plan, row.server),
-        stop=orders.stop or (orders.command_ended if row.started else orders.too_late),
-        unless_begun=orders.unless_begun or (orders.too_late and not row.started),
-        spines=cluster.spines if has_paths else 0,
-        core_switches=cluster.cores if has_paths else 0,
-        detours=attempt.detours if steered or cluster.routing == "pinned" else (),
-        first_loops_within_s=hangs.first_loops_within_s(job),
-        ungated=job.habits.ungated,
-        steered=steered,
-        flows_seen=cluster.flows_seen,
-        proposed_stop=orders.proposed_stop,
-        save=orders.save,
-        spare_slots=job.spare_slots,
-        standby=orders.standby or standby.awaits_its_peers(job, task.node_rank),
-        lost_peers=attempt.lost_peers[:MAX_LOST_PEERS],
-        all_held=orders.all_held,
-        awaits_peers=standby.processes_must_wait(job, task.node_rank),
-        advice=attempt.advice,
-        tap=attempt.tap,
-        parts=parts.placed(state, job, task.node_rank) if spec.part else (),
-        limit_version=attempt.limit_version,
-        spread=job.spread(cluster, state.servers[row.server].machine.interfaces),
-        ticket=tickets.sealed(ticketing.ticket_of(job, task), keys),
-        submission=ticketing.sealed_submission(state, job, task, keys),
-        size=ServerSize.of(cluster.pool(spec.pool)),
-    )
 
 
 def lacks_a_gone_peer(state: State, launch: Launch) -> bool:
