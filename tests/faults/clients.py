@@ -15,6 +15,7 @@ from hocket.client import Client, OutcomeUnknown, Refused
 from hocket.model import api, routes
 from hocket.model.batch import Batch
 from hocket.model.job import Profile
+from hocket.model.parts import Part
 from hocket.model.spec import JobSpec
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
@@ -59,7 +60,14 @@ class Clients:
         )
 
     def submission(self, key: str, order: Order) -> api.Submission:
-        return api.Submission(key, self._spec(key, order))
+        spec, places = self._spec(key, order), range(order.parts)
+        parts = [
+            msgspec.structs.replace(spec, part=Part(n, order.parts, order.fail_apart))
+            for n in places
+        ]
+        return (
+            api.Submission(key, parts[0], tuple(parts[1:])) if parts else api.Submission(key, spec)
+        )
 
     def status(self, key: str, job: str, replica: int | None = None) -> Call:
         return self._call("status", key, replica, lambda client: _shown(client.status(job)))

@@ -75,7 +75,7 @@ class History:
     def __init__(self, records: Iterable[Record | Verdict]) -> None:
         by_type: dict[type, list[Any]] = grouped(records, type)
         self.setup: Setup = by_type[Setup][0]
-        calls = [*by_type[Call], *_for_elements(by_type[Call])]
+        calls = [*by_type[Call], *_for_elements(by_type[Call]), *_for_parts(by_type[Call])]
         self.calls: list[Call] = sorted(calls, key=lambda call: call.answered_s)
         self.execs: list[Exec] = by_type[Exec]
         self.signs_of_step = grouped(by_type[Stepped], lambda sign: str(sign.name))
@@ -112,6 +112,15 @@ class History:
         """The keys of an array's elements, or else just the job's own."""
         count = self.orders[key].elements if key in self.orders else 0
         return [element_of(key, index) for index in range(count)] or [key]
+
+    def parts(self, key: str) -> list[str]:
+        """The keys of all the parts of its set, or else just the job's own."""
+        count = self.orders[key].parts if key in self.orders else 0
+        return [part_of(key.partition("#")[0], index) for index in range(count)] or [key]
+
+    def sharing_its_fate(self, key: str) -> list[str]:
+        """Likewise, unless they fail apart."""
+        return [key] if key in self.orders and self.orders[key].fail_apart else self.parts(key)
 
     def end_of(self, key: str) -> Seen | None:
         views = (call.seen for call in self.calls_of[key] if call.seen)
@@ -218,6 +227,19 @@ def _for_elements(calls: list[Call]) -> Iterator[Call]:
             for index in range(sizes.get(call.key, 0)):
                 key, job = element_of(call.key, index), call.job and element_of(call.job, index)
                 yield replace(call, key=key, job=job, order=order, seen=None)
+
+
+def part_of(key: str, index: int) -> str:
+    return f"{key}#{index}" if index else key
+
+
+def _for_parts(calls: list[Call]) -> Iterator[Call]:
+    """A set's submission and its cancellation are also those of each further part."""
+    sizes = {call.key: call.order.parts for call in calls if call.order}
+    for call in calls:
+        for index in range(1, sizes.get(call.key, 0)) if call.verb in ("submit", "cancel") else ():
+            job = call.job and str(int(call.job) + index)
+            yield replace(call, key=part_of(call.key, index), job=job, seen=None)
 
 
 def _processes(signs: list[_Sign]) -> list[Process]:

@@ -14,6 +14,7 @@ from hocket.model.api import FINISHED
 from hocket.model.spec import new_key
 from tests.faults.checkers.deadlines import ENDING_S
 from tests.faults.clients import Clients
+from tests.faults.history import part_of
 from tests.faults.records import Call, Order, Seen, Window
 
 SUBMITTERS = 3
@@ -118,6 +119,9 @@ class Load:
         self._unsettled.pop(call.key, None)
         if call.key not in self.jobs:
             self.jobs[call.key] = self.unfinished[call.key] = Job(call.key, call.job, order, steady)
+            for index in range(1, order.parts):
+                part = Job(part_of(call.key, index), str(int(call.job) + index), order, steady)
+                self.jobs[part.key] = self.unfinished[part.key] = part
 
     def _ask_for_all(self, jobs: dict[str, Job], deadline_s: float) -> None:
         def ask(job: Job) -> None:

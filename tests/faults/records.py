@@ -99,6 +99,8 @@ class Order(Struct, frozen=True, omit_defaults=True):
     training: Training | None = None  # in place of `life_s`
     cores: int = 0  # on each server, in place of accelerators
     borrow: bool = False  # if it is stoppable too, its grace is the save limit
+    parts: int = 0  # it is one of a set of so many like jobs
+    fail_apart: bool = False
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):

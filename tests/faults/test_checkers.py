@@ -35,6 +35,7 @@ from tests.faults.records import (
     Verdict,
     Window,
 )
+from tests.faults.test_set_checkers import CASES as SET_CASES
 from tests.faults.test_sharing_checkers import CASES
 from tests.faults.test_training_checkers import CASES as TRAINING_CASES
 
@@ -423,5 +424,5 @@ def test_what_is_allowed_passes(
 
 
 def test_every_checker_is_shown_to_fail() -> None:
-    cases = *BAD, *CASES, *TRAINING_CASES
+    cases = *BAD, *CASES, *TRAINING_CASES, *SET_CASES
     assert {promise for promise, words, *_ in cases if words} == set(CHECKERS)

@@ -46,6 +46,8 @@ def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
             pass  # P15 holds an array's end to those of its elements
         case "succeeded" if codes != [0] * (order.servers * order.processes):
             return f"is said to have succeeded, but its processes ended with {codes}"
+        case "cancelled" | "failed" if _follows_a_part(history, key, end):
+            pass
         case "cancelled" if not (is_asked or is_doomed(history, key)):
             return "is said to be cancelled, but nobody asked"
         case "failed" if reached_its_limit(history, key, end.attempt):
@@ -57,6 +59,14 @@ def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
         case "failed" if 1 not in codes and not _lost_a_host(history, acknowledged, end):
             return f"failed on servers {end.servers}, though none was lost: {end.reason}"
     return None if end.state in FINISHED else f"is still {end.state} at the end"
+
+
+def _follows_a_part(history: History, key: str, end: Seen) -> bool:
+    """Its set ends together, and the part that its reason names failed by itself."""
+    for index, part in enumerate(history.sharing_its_fate(key)):
+        if f"+{index} of its set failed" in end.reason and (other := history.end_of(part)):
+            return other.state == "failed" and "of its set failed" not in other.reason
+    return False
 
 
 def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
@@ -106,9 +116,29 @@ def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
         or was_sent_back(history, key, earlier)
         or _was_evicted(history, key, job, earlier)
         or _may_have_lost_a_server(history, key, job, earlier)
+        or _followed_its_set(history, key, earlier)
         for earlier in range(1, attempt)
     )
     return attempt <= allowed or attempt - sum(free) <= allowed
+
+
+def _followed_its_set(history: History, key: str, attempt: int) -> bool:
+    """It never began since no part did, or it ended since one whose fate it shares was lost."""
+    if len(parts := history.parts(key)) == 1 or key not in history.acknowledged:
+        return False
+    jobs, (from_s, to_s) = (
+        [history.acknowledged[it].job for it in parts],
+        _span_s(history, key, attempt),
+    )
+    if not any((job, attempt) in history.told_to_start for job in jobs):
+        servers = set[int]().union(*(history.ordered_to[job, attempt] for job in jobs))
+        size = history.orders[key].servers * len(parts)
+        return _could_go_unheard(history, size, servers, from_s, to_s)
+    return history.orders[key].restarts > 0 and any(
+        history.struck(history.ordered_to[job, attempt], from_s, to_s, DESTROYING | CUTTING | FULL)
+        for part, job in zip(parts, jobs, strict=True)
+        if part != key and part in history.sharing_its_fate(key)
+    )
 
 
 def _was_evicted(history: History, key: str, job: str, attempt: int) -> bool:

@@ -36,11 +36,18 @@ def _had_cause_to_end(history: History, order: Order, process: Process) -> bool:
     calls, end = history.calls_of[started.key], history.end_of(started.key)
     if any(call.verb == "cancel" for call in calls) or not end or end.state == "cancelled":
         return True
-    gang = history.gang(started.key, started.attempt)
+    parts = history.sharing_its_fate(started.key)
+    gang = [each for part in parts for each in history.gang(part, started.attempt)]
+    jobs = (
+        history.acknowledged[it].job
+        for it in parts
+        if it != started.key and it in history.acknowledged
+    )
+    servers = set(started.servers).union(*(history.ordered_to[it, started.attempt] for it in jobs))
     has_failed = any(each.exited and each.exited.code not in (0, WARNED) for each in gang)
     from_s, to_s = min(call.sent_s for call in calls), process.last_sign_s
-    is_fenced = any(it.server in started.servers and it.at_s < to_s for it in history.fences)
+    is_fenced = any(it.server in servers and it.at_s < to_s for it in history.fences)
     is_restored = any(it.detail == "a restore" and from_s < it.began_s for it in history.faults)
-    is_struck = history.struck(started.servers, from_s, to_s, get_args(FaultKind))
+    is_struck = history.struck(servers, from_s, to_s, get_args(FaultKind))
     may_end = order.training or order.restart_if_hung
     return bool(may_end or has_failed or is_fenced or is_restored or is_struck)

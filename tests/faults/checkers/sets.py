@@ -1,0 +1,82 @@
+"""P20: no set starts in part. P2 judges whether a part ran twice, as it does for any job."""
+
+import math
+from collections.abc import Iterator
+from typing import get_args
+
+from tests.faults.history import History, Process, grouped
+from tests.faults.records import FaultKind, Order
+
+
+def sets_start_whole(history: History) -> Iterator[str]:
+    for key, made in history.acknowledged.items():
+        if not (made.order and made.order.parts and history.parts(key)[0] == key):
+            continue
+        processes = (it for part in history.parts(key) for it in history.processes_of[part])
+        attempts = grouped(processes, lambda process: process.started.attempt)
+        for attempt in sorted(attempts)[: 1 if made.order.fail_apart else None]:
+            first = min(attempts[attempt], key=lambda process: process.started.at_s)
+            for part in history.parts(key):
+                yield from _judge_start(history, made.order, first, part)
+        if made.order.fail_apart:
+            yield from _sound_restarts(history, key)
+
+
+def _judge_start(history: History, order: Order, first: Process, part: str) -> Iterator[str]:
+    """Of one part, when the first process of its set began."""
+    job, attempt, began_s = (
+        history.acknowledged[part].job,
+        first.started.attempt,
+        first.started.at_s,
+    )
+    by_s = began_s + history.setup.slack_s
+    earlier = [it for it in history.processes_of[part] if it.started.attempt < attempt]
+    if (
+        earlier
+        and (end := history.end_of(part))
+        and end.state == "succeeded"
+        and end.attempt < attempt
+    ):
+        return
+    ready = {
+        server
+        for server in history.ordered_to[job, attempt]
+        for verdict in history.verdicts_on[server]
+        if verdict.verdict == "accept" and verdict.at_s <= by_s
+        if any((launch.job, launch.attempt) == (job, attempt) for launch in verdict.launches)
+    }
+    if len(ready) < order.servers:
+        yield f"{first} began when {len(ready)} of the servers of job {job} had their orders"
+    if any(it.last_sign_s > by_s for it in earlier):
+        yield f"{first} began while an earlier attempt of job {job} still ran"
+    has_begun = len(history.gang(part, attempt)) == order.servers * order.processes
+    is_struck = history.struck(ready, began_s, math.inf, get_args(FaultKind))
+    was_unheard = (job, attempt) not in history.told_to_start and is_struck
+    if not (
+        has_begun
+        or was_unheard
+        or (job, attempt) in history.told_to_stop
+        or _was_lost(history, ready, first)
+    ):
+        yield f"{first} began, and job {job} of its set never did"
+
+
+def _was_lost(history: History, servers: set[int], first: Process) -> bool:
+    kinds: set[FaultKind] = {"power cut", "shutdown", "kill", "kill job", "full disk"}
+    return bool(history.struck(servers, first.started.at_s, first.last_sign_s, kinds))
+
+
+def _sound_restarts(history: History, key: str) -> Iterator[str]:
+    for part in history.parts(key):
+        attempts = grouped(history.processes_of[part], lambda process: process.started.attempt)
+        for attempt in sorted(attempts)[:-1]:
+            gang, to_s = attempts[attempt], history.over_s(part, attempt)
+            started, has_failed = (
+                gang[0].started,
+                any(it.exited and it.exited.code == 1 for it in gang),
+            )
+            if not (
+                has_failed
+                or history.struck(started.servers, started.at_s, to_s, get_args(FaultKind))
+            ):
+                yield f"job {started.job} ran again, though attempt {attempt} was sound"
