@@ -53,7 +53,7 @@ def as_run_by(policy: SimulatedPolicy, workload: Workload) -> Workload:
     """A baseline has only the levers that it names. It sees no traffic, so it never stops early."""
     if policy.startswith("hocket"):
         return workload
-    cluster = replace(workload.cluster, early_stop=False)
+    workload, cluster = workload.without_sets(), replace(workload.cluster, early_stop=False)
     if FLOWS not in policy:
         cluster = replace(cluster, most_flows_per_pair=0)
     return replace(workload if RANGES in policy else workload.without_ranges(), cluster=cluster)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.messages import FAILED_CHECK, Exit, Status, TaskStatus
+from hocket.model.parts import Part
 from hocket.model.planning import (
     Decision,
     Fact,
@@ -93,12 +94,12 @@ class Scheduler:
     def set_quota(self, tenant: str, accelerators: int) -> None:
         operations.set_quota(self.state, SetQuota(tenant, accelerators))
 
-    def submit(self, request: Request) -> None:
+    def submit(self, request: Request, part: Part | None = None) -> None:
         state, user = self.state, request.user
         job_id = self._ids[request.name] = str(len(self._ids) + 1)
         self._requests[job_id] = request
         spec = JobSpec(("simulated",), request.accelerators, tenant=request.tenant, restarts=1)
-        spec = replace(spec, segment=request.segment)
+        spec = replace(spec, segment=request.segment, part=part)
         if request.borrow:
             spec = replace(spec, borrow=True, grace_s=request.grace_s)
         if fewest := request.min_accelerators:
@@ -110,7 +111,7 @@ class Scheduler:
         state.ledger.accounts.setdefault(user, Account()).spent.setdefault(spec.tenant, Spent())
         recipe = request.recipe or f"job {job_id} alone"
         job = Job(job_id, user, job_id, spec, 0, request.submit_s, request.timing, recipe=recipe)
-        state.put_job(job)
+        state.put_job(job.with_backoff(starts_with=part.count) if part else job)
 
     def turns_down(self, start: Start) -> bool:
         """Whether jobs keep failing on one of its servers. It then goes back to the planner."""
@@ -148,6 +149,9 @@ class Scheduler:
         own = decision
         if not isinstance(own, RecipeLearned):
             own = replace(own, job=self._ids.get(own.job, ""))
+        if isinstance(own, Start):
+            others = (replace(each, job=self._ids[each.job]) for each in own.others)
+            own = replace(own, others=tuple(others))
         self.commit(own)
         if not isinstance(decision, Stop) or self.is_evicted(decision.job):
             return
