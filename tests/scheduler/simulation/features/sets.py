@@ -67,6 +67,8 @@ class Sets(Feature):
             size = min(each.accelerators, 16, one([2, 16, 16]) if index else 16)
             if index == 2 or (index and self.chance(0.3)):
                 size = 0
+            elif index and each.pool == spec.pool == "small":  # which could not hold both
+                size = min(size, 2)
             segment = each.segment if size == each.accelerators else 1
             each = replace(
                 each,
@@ -78,6 +80,8 @@ class Sets(Feature):
                 cores=None,
             )
             parts.append(replace(each, part=Part(index, len(drawn), fail_apart)))
+        if len({(it.segment, it.reservation) for it in parts if it.accelerators}) > 1:
+            parts = [replace(it, segment=1, reservation=None) for it in parts]  # or it is refused
         self._others = tuple(parts[1:])
         return parts[0]
 
