@@ -24,7 +24,7 @@ from hocket.client.steps import Step, WaitsOn, merged
 from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
 from hocket.model import routes, steps
 from hocket.model.api import Problem
-from hocket.model.batch import OF_A_COMPONENT
+from hocket.model.batch import NO_KILL_VARIABLE, OF_A_COMPONENT
 from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_STEP_REPLY_BYTES, StepVerb
 from hocket.model.routes import Gives, Route, Takes
@@ -33,7 +33,7 @@ from hocket.site.linux import SI_QUEUE
 from hocket.site.prctl import STEP_CLIENT_TITLE, name_thread
 from hocket.site.signal_wait import take_signal
 
-__all__ = ["forward_signals", "merged", "start_step"]
+__all__ = ["forward_signals", "lost_servers", "merged", "start_step"]
 
 FORWARDED = [
     signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")
@@ -65,8 +65,17 @@ def start_step(
         return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
     with _MAKING_TELLER:
         teller = _teller(os.getpid())
-    step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s, part)
+    lost = lost_servers if NO_KILL_VARIABLE in os.environ else None
+    step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s, part, lost)
     return step.start(spec, waits_on)
+
+
+def lost_servers() -> tuple[int, ...]:
+    """The node ranks that a job with `--no-kill` goes on without, as far as is known."""
+    with suppress(Refused, OutcomeUnknown):
+        if NO_KILL_VARIABLE in os.environ:
+            return _shim_on(0).tell("asking", steps.News("asking")).lost
+    return ()
 
 
 @cache

@@ -6,6 +6,7 @@
     lost      a step's server has gone, or the wait for its start was given up
     warned    it has had the job's warning, and asks whether that is because the job has finished
     finished  that it has; this is for the other servers, whose time limit then fails nothing
+    asking    which servers are lost, if the job has `--no-kill` and so is not ended for that
 
 So whether the job has succeeded does not rest on its script's care with exit codes. A process that
 is killed leaves its steps open, and then a server that is found lost counts as having had work.
@@ -14,7 +15,7 @@ is killed leaves its steps open, and then a server that is found lost counts as 
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
@@ -92,9 +93,11 @@ class OwnStep(Step):
         node_rank: int,
         abandoned_after_s: float,
         part: int = 0,
+        lost_servers: Callable[[], Container[int]] | None = None,
     ) -> None:
         super().__init__(self._ask_and_tell, attempt, node_rank, abandoned_after_s)
         self._teller, self._ask_shim, self.part = teller, ask, part
+        self._lost_servers = lost_servers
         self._told_rank = steps.IN_ANOTHER_PART if part else node_rank
 
     def _ask_and_tell(
@@ -102,7 +105,12 @@ class OwnStep(Step):
     ) -> Gives:
         if route is routes.START_STEP:
             self._teller.opening(step)
-        answer = self._ask_shim(route, given, within_s, step=step)
+        try:
+            answer = self._ask_shim(route, given, within_s, step=step)
+        except (Unavailable, OutcomeUnknown):
+            if self._lost_servers and self.node_rank in self._lost_servers():
+                raise Refused("conflict", "its server was lost") from None
+            raise
         if isinstance(answer, steps.StepEvents):
             self._teller.note_events(answer)
         if route is routes.END_STEP or (isinstance(answer, steps.StepEvents) and answer.complete):
@@ -125,5 +133,7 @@ class OwnStep(Step):
             self._teller.cut_short(steps.News("refused", self._told_rank))
         elif is_away or (is_gone and not is_start):
             self._teller.cut_short(steps.News("lost", self._told_rank))
+            if self._lost_servers:
+                self._teller.over(self.name)
         elif is_start:
             self._teller.over(self.name)

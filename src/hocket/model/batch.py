@@ -15,6 +15,7 @@ LOST_SCRIPT = "#!/bin/sh\necho 'The history has lost this script.' >&2\nexit 1\n
 
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
+NO_KILL_VARIABLE = "HOCKET_NO_KILL"  # a lost step is only an error of its srun
 REFUSALS_VARIABLE = "HOCKET_REFUSALS_FILE"  # srun notes a refused step there, which fails the job
 GPUS_VARIABLE = "HOCKET_GPUS_PER_NODE"  # how many the job sees on each node, as in 8(x2),4
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
@@ -66,3 +67,4 @@ class Batch(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True,
     only_if_lost: bool = False  # it uses its restarts if a server is lost, but not if it fails
     notice: Notice | None = None
     needs_runtime: bool = False  # it is sure to start a step in a container
+    no_kill: bool = False  # read it as `JobSpec.outlives_servers`

@@ -271,6 +271,12 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         is_in_memory = f"/{path.lstrip('/')}/".startswith("/dev/shm/")
         return None if is_in_new_folder or is_in_memory else self.checkpoint
 
+    @property
+    def outlives_servers(self) -> bool:
+        """Whether its script goes on when any server but the first is lost."""
+        needs_all = self.stoppable or self.after_save or self.part
+        return bool(self.batch and self.batch.no_kill and not needs_all)
+
     def mesh_between_servers(self, accelerators_per_server: int) -> Mesh:
         """The declared mesh, or an empty one. Raises `ValueError` if the job does not fit it."""
         if not self.accelerators:

@@ -147,7 +147,7 @@ class Accepted(Struct, frozen=True):
 class News(Struct, frozen=True):
     """What the job itself tells the shim on its first server. See `client.step_news`."""
 
-    what: Literal["open", "over", "refused", "lost", "warned", "finished"]
+    what: Literal["open", "over", "refused", "lost", "warned", "finished", "asking"]
     node_rank: Position = 0  # of the step that was refused or lost
     # With `over`: when the first of those steps' processes failed, by the job's clock, if one did.
     failed_s: float = 0.0
@@ -156,6 +156,7 @@ class News(Struct, frozen=True):
 
 class Heard(Struct, frozen=True):
     has_finished: bool = False  # in answer to `warned`: the job's command has ended well
+    lost: tuple[int, ...] = ()  # to `asking`: the node ranks that the scheduler has given up
 
 
 class ShimRequest(Struct, frozen=True):

@@ -23,7 +23,7 @@ from hocket.slurm.commands import SBATCH, overridden
 from hocket.slurm.early_checks import check_steps, needs_runtime
 from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.node_ranges import allocate_range
-from hocket.slurm.options import Options, number, time_limit_s
+from hocket.slurm.options import Options, is_on, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
 from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
@@ -122,9 +122,12 @@ def job_fields(
         "append": options.get("open-mode", "").lower().startswith("a"),
         "requeue": "no-requeue" not in options,
         "only_if_lost": "requeue" in options,
+        "no_kill": is_on(options, "no-kill"),
         "needs_runtime": needs_runtime(script),
         "notice": _notice(options["signal"]) if "signal" in options else None,
     }
+    if batch["no_kill"] and (has_components or "after-save" in options):
+        tell("--no-kill does nothing beside hetjob or --after-save: a lost server ends the job.")
     usual_output = "slurm-%A_%a.out" if "array" in options else "slurm-%j.out"
     files = {"output": _file_pattern(options.get("output", usual_output))}
     if options.get("error"):

@@ -99,6 +99,11 @@ class Syntax:
         return option, word[2:] or None
 
 
+def is_on(options: Options, name: str) -> bool:
+    """Of an option that may be given as `=off`."""
+    return options.get(name, "off").lower() not in ("off", "no", "0")
+
+
 def number(options: Options, name: str, least: int = 1) -> int | None:
     if (text := options.get(name)) is None:
         return None

@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import cache
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -21,7 +21,7 @@ from hocket.agent.shim import node_lists
 from hocket.agent.shim.batch_folder import DEPUTY_OPTION
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
-from hocket.client.inside import forward_signals, merged, start_step
+from hocket.client.inside import forward_signals, lost_servers, merged, start_step
 from hocket.client.logins import own_variables
 from hocket.client.steps import Output, Step, StepLost, StepSpec
 from hocket.gate import job_servers
@@ -29,6 +29,7 @@ from hocket.model.batch import (
     EXPORTED_VARIABLE,
     GPUS_VARIABLE,
     KILL_WAIT_S,
+    NO_KILL_VARIABLE,
     REFUSALS_VARIABLE,
     STEPS_VARIABLE,
     through_env,
@@ -38,11 +39,12 @@ from hocket.model.flow_settings import FOR_STEPS_VARIABLE, GIVEN_VARIABLE, assig
 from hocket.model.spec import in_words
 from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
 from hocket.slurm import components, pyxis
+from hocket.slurm.binding import nodes_in
 from hocket.slurm.commands import SRUN
 from hocket.slurm.deputy import Caller, become_caller
 from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.layout import Task, as_one_step, lay_out, with_variables
-from hocket.slurm.options import Options, cannot_honour, number, time_limit_s
+from hocket.slurm.options import Options, cannot_honour, is_on, number, time_limit_s
 from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams, say
 from hocket.slurm.task_input import pass_input, passes_input
@@ -71,8 +73,9 @@ def srun(arguments: Sequence[str]) -> int:
     if DEPUTY_OPTION in arguments[:1]:
         caller = become_caller(SRUN.parse(arguments := arguments[1:])[0])
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared, ExitStack() as tidying:
-        with failing_the_job():
-            pieces = list(_pieces(arguments, shared, caller, tidying))
+        lost = lost_servers()  # then a step that no longer fits is the script's own affair
+        with nullcontext() if lost else failing_the_job():
+            pieces = list(_pieces(arguments, shared, caller, tidying, lost))
         if caller and caller.has_terminal:
             options, wanted, tasks, _ = pieces[0]
             return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
@@ -90,14 +93,18 @@ def srun(arguments: Sequence[str]) -> int:
 
 
 def _pieces(
-    arguments: Sequence[str], shared: BinaryIO, caller: Caller | None, tidying: ExitStack
+    arguments: Sequence[str],
+    shared: BinaryIO,
+    caller: Caller | None,
+    tidying: ExitStack,
+    lost: Sequence[int],
 ) -> Iterator[_Piece]:
     """Waits until the step has its share of the job."""
     steps, asked, laid_out = components.steps_of(arguments), [], []
     has_terminal = bool(caller and caller.has_terminal)
     for part, given, command in steps:  # all before `Streams` raises the limits
         with components.seen_from(part):
-            options = _read(given, command)
+            options = _without_nodes(_read(given, command), lost)
             has_input = caller.has_input if caller else passes_input(options)
             laid_out.append(
                 tasks := lay_out(options, shared, has_input, has_terminal, command, part)
@@ -111,6 +118,15 @@ def _pieces(
             streams.open(task.rank, task.pattern_values())
         files = streams.variables(tasks[0].pattern_values())
         yield _Piece(options, replace(wanted, env=wanted.env | files), tasks, streams)
+
+
+def _without_nodes(options: Options, lost: Sequence[int]) -> Options:
+    """A step that names a lost node is left to fail there."""
+    if not lost or options.keys() & {"nodelist", "nodefile", "relative"}:
+        return options
+    hosts = job_servers.listed("HOCKET_ADDRESSES")
+    excluded = nodes_in(options["exclude"]) if options.get("exclude") else []
+    return options | {"exclude": ",".join([*excluded, *(hosts[rank] for rank in lost)])}
 
 
 def _leave_to_caller(options: Options, wanted: StepSpec, task: Task) -> int:
@@ -208,7 +224,9 @@ def _run(pieces: list[_Piece]) -> int:
         if pieces[0].wanted.input:
             threading.Thread(target=_pass_input, args=[steps, all_started], daemon=True).start()
         # A step that is lost or refused ends the job, and the others may be saving meanwhile.
-        for step, event in merged(_as_started(start, groups, all_started), to_the_end=True):
+        # If the job goes on, it ends only this srun, unless that has `--no-kill` too.
+        waits = NO_KILL_VARIABLE not in os.environ or is_on(options, "no-kill")
+        for step, event in merged(_as_started(start, groups, all_started), to_the_end=waits):
             streams = piece_of[(task := tasks_of[step][event.process]).part].streams
             if isinstance(event, Output):
                 streams.write(task.rank, event.stream, event.data)

@@ -186,8 +186,8 @@ TABLE = (
     Row("no-requeue", HONOURED, None, "SBATCH_NO_REQUEUE"),
     Row(
         "k,no-kill[=]",
-        _noted("a lost server ends the job"),
-        HARMLESS,
+        HONOURED,
+        HONOURED,
         "SBATCH_NO_KILL SLURM_NO_KILL",
     ),
     Row("K,kill-on-bad-exit[=]", None, _only("[0-9]*"), "SLURM_KILL_BAD_EXIT"),

@@ -30,6 +30,7 @@ from hocket.model.arrays import parse_array, split_id
 from hocket.model.batch import (
     CLUSTER_NAME,
     EXPORTED_VARIABLE,
+    NO_KILL_VARIABLE,
     REFUSALS_VARIABLE,
     REQUEUE_VARIABLE,
     STEPS_VARIABLE,
@@ -60,7 +61,7 @@ _HOOK_VARIABLE = "HKT_"  # so that the hook is no longer than the shortest such 
 _HOOK = f'eval "${_HOOK_VARIABLE}"'
 
 
-def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
+def batch_orders(batch: Batch, folder: Path, no_kill: bool = False) -> BatchOrders:
     notice = None
     if asked := batch.notice:
         number = signal.Signals[asked.signal].value
@@ -71,6 +72,7 @@ def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
         script=_with_hook(batch.script),
         commands=links_for_jobs() | listed,
         notice=notice,
+        no_kill=no_kill,
         may_requeue=batch.requeue,
     )
 
@@ -152,6 +154,7 @@ def batch_variables(
         STEPS_VARIABLE: folder / STEPS_FILE,
         REFUSALS_VARIABLE: folder / REFUSALS_FILE,
         REQUEUE_VARIABLE: folder / REQUEUE_FILE if batch.requeue else None,
+        NO_KILL_VARIABLE: 1 if spec.outlives_servers else None,
         EXPORTED_VARIABLE: ",".join(spec.whole_env),
         "CUDA_VISIBLE_DEVICES": ",".join(devices),
         **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], slurm_number(launch.job)),

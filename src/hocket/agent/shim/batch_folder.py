@@ -51,6 +51,7 @@ class BatchOrders(TypedDict):
     script: str
     commands: dict[str, str]  # from the name of each link to its target
     notice: NoticeOrders | None
+    no_kill: bool
     may_requeue: bool
 
 

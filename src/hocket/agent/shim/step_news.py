@@ -20,9 +20,9 @@ _MOST_S = 1e10
 
 
 class StepNews:
-    def __init__(self, is_attended: bool) -> None:
-        """`is_attended`: a person is at its terminal, who sees that a step is lost, and decides."""
-        self._is_attended = is_attended
+    def __init__(self, bears_losses: bool) -> None:
+        """`bears_losses`: by `--no-kill`, or since a person at its terminal will decide."""
+        self._bears_losses = bears_losses
         self.has_finished = False  # its command has ended well, by its own will
         self.holds_back = True  # until the job has been signalled
         self.is_held = False  # for good, so that each server answers for its own steps
@@ -54,7 +54,7 @@ class StepNews:
                 self._failure = (time.monotonic(), failed_s, quiet_s) if failed_s else None
                 self._open.discard(teller)
                 return False
-            if what == "lost" and self._is_attended:
+            if what == "lost" and self._bears_losses:
                 return False
             if what == "open" and not is_ending:
                 if len(self._open) < MOST_OPEN:

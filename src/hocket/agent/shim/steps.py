@@ -73,7 +73,10 @@ class _Waiting(NamedTuple):
 class Steps:
     def __init__(self, orders: Orders) -> None:
         self.lock = threading.RLock()
-        self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
+        is_attended = (orders.get("interactive") or {}).get("terminal") is not None
+        self.news = StepNews(
+            is_attended or bool((batch := orders.get("batch")) and batch.get("no_kill"))
+        )
         self.peers, self.clock = Peers(orders), JobClock(orders)
         self.worlds = Worlds(orders, self.peers.is_gone)
         self.of_shims: dict[str, Callable[[Json], Json]] = {  # who hears each of their requests
@@ -277,6 +280,8 @@ class Steps:
         return {}
 
     def _hear(self, teller: str, body: Json) -> Json:
+        if body["what"] == "asking":
+            return {"lost": [] if self.news.is_held else self.peers.lost}
         if body["what"] in ("warned", "finished"):
             self.news.has_finished |= body["what"] == "finished" and not self._orders["processes"]
             return {"has_finished": self.news.has_finished}

@@ -128,7 +128,10 @@ def lost(state: State, task: Task, end: Exit) -> None:
         gone(state, task, success)
         return
     insort(lost_peers := list(job.latest.lost_peers), task.node_rank)
-    orders.put_job(state, job.with_attempt(lost_peers=tuple(lost_peers)))
+    event = None
+    if task.node_rank and job.state == "running" and job.spec.outlives_servers:
+        event = f"lost {state.server_name(state.row_of(task).server)}, and goes on, by --no-kill"
+    orders.put_job(state, job.with_attempt(lost_peers=tuple(lost_peers)), event)
     gone(state, task, end)
 
 

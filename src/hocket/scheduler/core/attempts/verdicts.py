@@ -44,6 +44,7 @@ class _Context(NamedTuple):
     is_saving: bool
     has_after_save: bool
     finished_command: Exit | None
+    may_be_lost: bool = False  # by `--no-kill`
 
 
 def _only_waited(context: _Context, end: Exit) -> bool:
@@ -52,7 +53,11 @@ def _only_waited(context: _Context, end: Exit) -> bool:
     Any step that it was told to end was one that the command had left behind. If it was lost, no
     step was open. It has no process of its own, so an exit code means that its container failed,
     or its `--after-save`. If the job has that command, no server can be done without.
+
+    With `--no-kill` the script answers for any step that is lost.
     """
+    if context.may_be_lost and end.cause == "lost":
+        return True
     command = context.finished_command
     if not command or end.save or end.code or end.cause == "time_limit":
         return False
@@ -85,11 +90,17 @@ VERDICTS: list[tuple[Callable[[_Context, Exit], bool], Verdict]] = [
 def ended_tasks(job: Job, node_ranks: Iterable[int]) -> list[EndedTask]:
     """Those of these tasks of the job's latest attempt that are gone."""
     context, rows = _context(job, finished_command(job)), job.latest.rows
+    of_others = context._replace(may_be_lost=True) if goes_on_without_others(job) else context
     return [
-        EndedTask(node_rank, row, row.exit, _verdict(context, row.exit))
+        EndedTask(node_rank, row, row.exit, _verdict(of_others if node_rank else context, row.exit))
         for node_rank in node_ranks
         if (row := rows[node_rank]).exit
     ]
+
+
+def goes_on_without_others(job: Job) -> bool:
+    """Whether it now needs only its first server. Its script begins last, once all are there."""
+    return job.spec.outlives_servers and job.latest.rows[0].started
 
 
 def finished_command(job: Job) -> Exit | None:
