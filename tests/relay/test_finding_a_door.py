@@ -84,38 +84,45 @@ def test_it_stays_where_it_is_until_a_relay_that_it_prefers_greets_it(monkeypatc
     assert tried.count("replica") == 1 and tried[-2:] == ["relay0", "relay0"]
 
 
-@pytest.mark.parametrize(
-    ("is_scout", "has_a_pass", "open_door", "finds"),
-    [
-        (True, True, "replica", True),
-        (True, True, "relay1", True),
-        (True, True, "relay0", False),
-        (False, True, "replica", False),
-        (False, False, "replica", True),
-        (False, False, "", False),
-    ],
-)
-def test_at_a_relay_with_no_home_it_looks_for_another_door(
-    monkeypatch, is_scout, has_a_pass, open_door, finds
-):
-    """It is at relay 0. It leaves by itself only if that may have been revoked."""
-
+def at_the_first_relay(monkeypatch, open_door):
     async def open_(connection, host, port, tls, patience_s):
         connection._receive(connection, Mock() if host == open_door else Homeless())
+
+    monkeypatch.setattr(Connection, "open", open_)
+    monkeypatch.setattr(relay_search, "LONGEST_CONNECT_S", 0.01)
+    relays = [Door(f"relay{n}", 1, Mock(), Identity.relay(n)) for n in range(2)]
+    agent = Agent(
+        [("dead", 1), ("replica", 1)], Mock(), "here", 9000, Mock(), Mock(), relays=relays
+    )
+    agent._door = relays[0]
+    return agent
+
+
+@pytest.mark.parametrize("is_scout", [False, True])
+@pytest.mark.parametrize("open_door", ["replica", "relay0", "relay1", ""])
+def test_a_scout_tells_its_relay_of_another_door(monkeypatch, is_scout, open_door):
+    agent, own = at_the_first_relay(monkeypatch, open_door), Mock()
 
     async def hear():
         async with agent._group:
             agent._receive(own, Homeless(is_scout))
 
-    monkeypatch.setattr(Connection, "open", open_)
-    monkeypatch.setattr(relay_search, "LONGEST_CONNECT_S", 0.01)
-    monkeypatch.setattr(module, "TRY_REPLICA_S", PING_EVERY_S)
-    relays = [Door(f"relay{n}", 1, Mock(), Identity.relay(n)) for n in range(2)]
-    agent = Agent([("replica", 1)], Mock(), "here", 9000, Mock(), Mock(), relays=relays)
-    agent._door, own = relays[0], Mock(may_be_revoked=not has_a_pass)
     asyncio.run(hear())
+    finds = is_scout and open_door in ("replica", "relay1")
     assert [call.args for call in own.send.mock_calls] == [(DoorFound(),)] * finds
-    assert own.close.called == (finds and not has_a_pass)
+    assert not own.close.called
+
+
+@pytest.mark.parametrize("has_a_pass", [False, True])
+@pytest.mark.parametrize("open_door", ["replica", ""])
+def test_it_leaves_a_relay_with_no_pass_at_its_first_look_whatever_that_says(
+    monkeypatch, has_a_pass, open_door
+):
+    monkeypatch.setattr(module, "TRY_REPLICA_S", 0.0)
+    own = Mock(has_a_pass=has_a_pass)
+    own.closed.done.side_effect = False, True
+    asyncio.run(at_the_first_relay(monkeypatch, open_door)._leave_without_a_pass(own))
+    assert own.close.called == (bool(open_door) and not has_a_pass)
 
 
 def test_it_keeps_calling_relays_that_are_busy_but_not_for_ever(monkeypatch):

@@ -37,7 +37,7 @@ def test_a_task_that_waits_behind_its_relays_cut_has_its_full_time_again(monkeyp
             now_s, loops = now_s + PING_EVERY_S, loops + is_looping
             agent._look_for_stalls()
             answer = Pong(now_s, now_s, 1) if is_answered else Homeless()
-            agent._receive(Mock(may_be_revoked=False), answer)
+            agent._receive(Mock(), answer)
 
     asyncio.run(ping_until(20, is_answered=True, is_looping=True))
     asyncio.run(ping_until(300, is_answered=False))

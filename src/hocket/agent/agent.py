@@ -164,7 +164,7 @@ class Agent:
         self._audit = audit
         self._network = network
         self._reporting = Reporting()
-        self._searches: set[asyncio.Task[None]] = set()
+        self._searches: set[asyncio.Task[bool]] = set()
         self._rack_check: asyncio.Task[None] | None = None
         self.state = AgentState(
             secrets.token_hex(8),
@@ -266,6 +266,9 @@ class Agent:
                 if better:
                     search = asyncio.create_task(self._leave_for_a_relay(connection, better))
                     stack.callback(search.cancel)
+                if door.relay:
+                    watch = asyncio.create_task(self._leave_without_a_pass(connection))
+                    stack.callback(watch.cancel)
                 why = await self._converse(connection)
             log.warning("Left %s: %s.", door, why)
             return True
@@ -300,7 +303,8 @@ class Agent:
             loops = self._reporting.loops(self.state.launches, self._measure)
             seen = self._network.flows() if self._network else ()
             flows = filter(is_sendable, self._reporting.flows(seen, time.monotonic()))
-            checks = self._network.take_link_checks() if self._network else ()
+            network = None if self._is_homeless else self._network  # or they would be lost
+            checks = network.take_link_checks() if network else ()
             uses = self._uses()
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
             connection.send(ping, *([Telemetry(loops)] if loops else []), *flows, *checks, *uses)
@@ -387,28 +391,29 @@ class Agent:
                 self._rack_check = asyncio.create_task(self._check_rack(connection, message))
 
     def _bear_with_a_relay(self, connection: Connection, is_scout: bool) -> None:
-        """One that has no home. With no fresh pass it may be revoked, and so ask for no scout."""
+        """One that has no home."""
         if not self._is_homeless:
             self._is_homeless = True
             log.warning("Waiting for %s to reach a replica.", self._door)
         if self._stalls:  # what cuts the relay off may also part a job's servers
             self._stalls.note_cut(self._last_contact_s())
-        if is_scout:
+        if is_scout and len(self._searches) < MOST_SEARCHES:
             doors = [door for door in (*self._relays, *self._replicas) if door is not self._door]
-        elif connection.may_be_revoked and random.random() < PING_EVERY_S / TRY_REPLICA_S:
-            doors = [random.choice(self._replicas)]
-        else:
-            return
-        if len(self._searches) < MOST_SEARCHES:
             search = self._group.create_task(self._scout(connection, doors))
             self._searches.add(search)
             search.add_done_callback(self._searches.discard)
 
-    async def _scout(self, connection: Connection, doors: Sequence[Door]) -> None:
-        if await any_greets(doors):
+    async def _scout(self, connection: Connection, doors: Sequence[Door]) -> bool:
+        if is_found := await any_greets(doors):
             connection.send(DoorFound())
-            if connection.may_be_revoked:
-                connection.close("it has no fresh pass, and another door is open")
+        return is_found
+
+    async def _leave_without_a_pass(self, connection: Connection) -> None:
+        """A relay that has none may be revoked, and so ask for no scout."""
+        while not connection.closed.done():
+            await asyncio.sleep(random.uniform(TRY_REPLICA_S / 2, TRY_REPLICA_S))
+            if not connection.has_a_pass and await self._scout(connection, self._replicas):
+                connection.close("it has no fresh pass, and a replica answers")
 
     def _last_contact_s(self) -> float:
         return self._contact_s[1] if self._contact_s else time.monotonic()

@@ -69,7 +69,6 @@ class Connection(asyncio.Protocol):
         self._greeted = asyncio.Event()
         self._receive = receive
         self._relay, self._authorities = relay, authorities
-        self._opened_s = time.monotonic()
         self._passed_s = -math.inf  # the date of the relay's latest pass
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._peer_lists = PeerListReceiver()
@@ -80,10 +79,6 @@ class Connection(asyncio.Protocol):
     def has_a_pass(self) -> bool:
         """Or needs none."""
         return not self._relay or abs(time.time() - self._passed_s) <= relay_passes.VALID_S
-
-    @property
-    def may_be_revoked(self) -> bool:
-        return not self.has_a_pass and time.monotonic() - self._opened_s > relay_passes.VALID_S
 
     async def open(self, host: str, port: int, tls: ssl.SSLContext, patience_s: float) -> None:
         """Connects, and returns once the replica has sent something.
