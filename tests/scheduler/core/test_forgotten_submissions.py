@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from hocket.agent.core.events import TaskId
 from hocket.model.batch import Batch
+from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state import calendar, commands
 from hocket.scheduler.core.state.tickets import MOST_KEEPERS
 from tests.scheduler.core.real_agents import Site
 from tests.scheduler.core.test_adoption import CRASH
@@ -140,6 +141,34 @@ def test_a_crash_with_no_restart_left_still_fails_it(site):
     reason = site.state.jobs[job].reason
     site.restore(backup)
     assert (site.state_of(job), site.state.jobs[job].reason) == ("failed", reason)
+
+
+@pytest.mark.parametrize("is_in_the_backup", [True, False])
+def test_it_stays_in_its_reservation_if_the_backup_has_that(site, is_in_the_backup):
+    backup = site.back_up()
+    paper = NewReservation("paper", duration_s=9e4, servers="server0", users=("alice",))
+    site.do(commands.Reserve(paper))
+    backup = site.back_up() if is_in_the_backup else backup
+    spec = replace(STOPPABLE, reservation="paper")
+    make_it_leave(site, job := site.start(spec, 0))
+    running = site.start(spec, 0)
+    site.restore(backup)
+    assert not calendar.ahead_of(site.state, site.state.jobs[running])
+    site.do(commands.Release(job, "admin"))
+    site.launch(job, 1)
+    assert site.state_of(job) == ("queued" if is_in_the_backup else "running")
+
+
+def test_a_release_does_not_lift_a_revocation_of_its_user(site):
+    backup, issued_ms = site.back_up(), int(1000 * site.date_s)
+    job = site.do(commands.Submit("alice", new_key(0), BORROWER, True, "", issued_ms)).job
+    site.launch(job, 0)
+    make_it_leave(site, job)
+    site.restore(backup, away=[0])
+    site.do(commands.Revoke({"user-alice": issued_ms}))
+    site.hear(0)
+    site.do(commands.Release(job, "admin"))
+    assert site.state.jobs[job].holds == ("revocation",)
 
 
 def test_its_key_is_answered_as_before(site):

@@ -44,8 +44,8 @@ def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
 
 
 def _as_submitted(state: State, ticket: Ticket, name: str) -> Job:
-    """Pools are as in the backup, and reservations too."""
-    spec, cluster = replace(ticket.spec, reservation=None), state.ledger.cluster
+    """Pools are as in the backup. A reservation that it lacks counts as removed."""
+    spec, cluster = ticket.spec, state.ledger.cluster
     pool = cluster.pool_of(ticket.server)
     if spec.pool or pool != cluster.pool(None):
         spec = replace(spec, pool=pool.name)
@@ -75,7 +75,7 @@ def make_whole(state: State, submission: Submission) -> None:
         return
     if (job.user, job.key) != (submission.user, submission.key):
         return
-    spec = replace(submission.spec, pool=job.spec.pool, reservation=None)
+    spec = replace(submission.spec, pool=job.spec.pool)
     state.logins.pieces.update(submission.pieces)
     if submission.script:
         state.scripts.texts.setdefault(scripts.name_in(spec), submission.script)
