@@ -98,3 +98,4 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [a-lane-for-small-jobs](a-lane-for-small-jobs.md) | Where small jobs are few, large ones leave them some servers. That halves the guard's breaches. |
 | [steps-left](steps-left.md) | A trainer can say when it will end. With stops that gains little goodput. |
 | [what-reported-traffic-is-worth](what-reported-traffic-is-worth.md) | Knowing who sends to whom wins nine tenths of what seeing every flow does. |
+| [indexes-for-readers](indexes-for-readers.md) | Reads come from indexes that entries mark as stale, and an array stays ranges through a restore. |
