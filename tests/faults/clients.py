@@ -12,9 +12,11 @@ import msgspec
 
 import hocket
 from hocket.client import Client, OutcomeUnknown, Refused
+from hocket.client.caller import one_deadline
 from hocket.model import api, routes
 from hocket.model.batch import Batch
 from hocket.model.job import Profile
+from hocket.model.listings import RowQuery
 from hocket.model.parts import Part
 from hocket.model.spec import JobSpec
 from hocket.site.cluster_file import load_cluster
@@ -92,6 +94,10 @@ class Clients:
 
     def find(self, key: str) -> Call:
         return self._call("find", key, None, partial(_find, key))
+
+    def find_in_rows(self, key: str, job: str, replica: int | None) -> Call:
+        """As `squeue` sees it, from the replica's indexes."""
+        return self._call("find", key, replica, partial(_in_rows, job))
 
     def switch(self, key: str, job: str, on: bool) -> Call:
         return self._change("switch", key, lambda client: client.set_timing(on, job))
@@ -224,6 +230,16 @@ def _find(key: str, client: Client) -> dict[str, Any]:
     for job in client.call(routes.JOBS, api.JobQuery(key=key)).jobs:
         return _shown(job)
     raise Refused("not_found", "no job has this key")
+
+
+@one_deadline()
+def _in_rows(job: str, client: Client) -> dict[str, Any]:
+    for row in client.call(routes.ROWS, RowQuery(before=int(job) + 1)).rows:
+        if row.job == job:
+            return _shown(row)
+    if (later := client.status(job)).state not in api.FINISHED:
+        raise Refused("not_found", "it was left out of the list, though it had not finished")
+    return _shown(later)
 
 
 def _shown(job: api.JobSummary) -> dict[str, Any]:

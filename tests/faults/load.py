@@ -112,7 +112,7 @@ class Load:
     def _habits(self) -> list[Habit]:
         habits: list[Habit] = [(self._submit_small, self._submit_every_s)] * SUBMITTERS
         habits += [(self._read_a_job, 0.08)] * READERS
-        habits.append((self._submit_borrower, 1.0))
+        habits += [(self._submit_borrower, 1.0), (self._list_a_job, 0.25)]
         return [*habits, (self._submit_gang, 0.2), (self._switch, 1.0), (self._read_cluster, 0.1)]
 
     def _track(self, call: Call, order: Order, steady: bool) -> None:
@@ -192,6 +192,12 @@ class Load:
     def _read_a_job(self) -> None:
         if jobs := list(self.unfinished.values()):
             self.look(min(jobs, key=lambda job: job.asked_s), self._any_replica())
+
+    def _list_a_job(self) -> None:
+        unfinished = list(self.unfinished.values())
+        if jobs := [job for job in unfinished if job.job.isdecimal() and not job.order.elements]:
+            job = max(jobs, key=lambda job: job.asked_s)
+            self.clients.find_in_rows(job.key, job.job, self._any_replica())
 
     def _read_cluster(self) -> None:
         self.clients.cluster(self._any_replica())

@@ -35,12 +35,17 @@ def compress(names: Iterable[str]) -> str:
     Fewer programs can read `n[1-2].example.com`, so only a list too long for a variable has that.
     """
     names = list(names)
-    return text if len(text := ",".join(_parts(names))) <= MOST_LETTERS else shortest(names)
+    text = ",".join(_parts(names))
+    return text if len(text) <= MOST_LETTERS else _by_domain(text, names)
 
 
 def shortest(names: Sequence[str]) -> str:
     """As `compress`, for a reader that knows `n[1-2].example.com`."""
-    text = ",".join(_parts(names))
+    return _by_domain(",".join(_parts(names)), names)
+
+
+def _by_domain(text: str, names: Sequence[str]) -> str:
+    """The names with a number before their domains in brackets too, if that beats their text."""
     if "." not in text:
         return text
     by_domain = itertools.groupby((name.partition(".") for name in names), lambda it: it[1] + it[2])
@@ -74,7 +79,7 @@ def merged(lists: Iterable[str]) -> str:
         elif runs:
             parts.append(stem + runs[0][0])
     is_long = len(text := ",".join(parts)) > MOST_LETTERS and "." in text
-    return shortest(expand(text, _ANY_NUMBER)) if is_long else text
+    return _by_domain(text, expand(text, _ANY_NUMBER)) if is_long else text
 
 
 def _runs(numbers: list[int], digits: int) -> Iterator[tuple[str, str]]:
