@@ -53,6 +53,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
 | [when-a-server-has-room](when-a-server-has-room.md) | The promise is worked out again only for servers that have changed. |
 | [warm-planners](warm-planners.md) | A follower's planner is kept as a briefing would leave it, and an added server is a fact. |
+| [starting-at-peak](starting-at-peak.md) | Snapshots fall due by the time that the log takes to replay, and a briefing gets half of a busy thread. |
 | [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |
 | [pods-in-real-bytes](pods-in-real-bytes.md) | How a running site gets pods, and how probes number its cores. |
 | [checking-failures-from-outside](checking-failures-from-outside.md) | An independent check of kept servers, rack fences and the history, with every run. |

@@ -40,7 +40,8 @@ Adopting all jobs by array operations was not built. It would be a second copy o
 **Processor time was not the whole of it.** With real agents at 25,000 servers, a storm's first acknowledgement came after 8 s and its first start after 30. The briefing
 yielded every 250 records, and sent 200 KB in each turn of the event loop. Those turns are long while agents return. So:
 
-- A leader makes 5,000 views in a turn, and goes on while the planner takes in the last round. A follower keeps its short turns.
+- A leader makes views for about as long as all else took in the last turn, and goes on while the planner takes in the last round. A fixed 5,000 in a turn came first (cb382f1c),
+  but held up requests for 0.1 s on an idle leader too.
 - A round goes through a file in memory, in one write.
 - A new leader hears of every job's loops and flows at once, at about 0.3 ms each. They now go 100 to a round, between starts.
 - Each start walked all silent servers five times. With nine tenths of 25,000 silent, 40 starts took 0.62 s, and now take 0.12.

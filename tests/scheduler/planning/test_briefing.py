@@ -1,8 +1,10 @@
-"""A new leader goes on leading while it briefs its planner."""
+"""A new leader goes on leading while it briefs its planner, and is not crowded out."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import count
 from unittest.mock import Mock
 
 import pytest
@@ -47,3 +49,24 @@ def test_other_work_has_its_turn_after_every_few_jobs(monkeypatch: pytest.Monkey
     asyncio.run(lead())
     assert sum(seen) == FACTS
     assert max(seen) <= 250
+
+
+@pytest.mark.parametrize(
+    ("leading", "others_s", "longest"), [(True, 2**-6, 1562), (True, 9, 5000), (False, 9, 250)]
+)
+def test_only_a_leader_takes_longer_turns_on_a_busy_thread(leading, others_s, longest) -> None:
+    turns, made = count(1), Counter[int]()
+
+    def nothing() -> Iterator[None]:
+        for _ in range(4 * FACTS):
+            made[turn] += 1
+            yield None
+
+    def thread_s() -> float:
+        nonlocal turn
+        return (turn := next(turns)) * others_s
+
+    follower, leadership, turn = Mock(state=Driver().state), Mock(leading=leading), 0
+    planning = driver.Planning(Mock(), follower, leadership, Mock(), Mock(), thread_s)
+    asyncio.run(planning._next_round_of(nothing()))
+    assert max(made.values()) == longest

@@ -71,8 +71,9 @@ logger = logging.getLogger(__name__)
 CALLS_A_ROUND = 4  # while it starts jobs, so that it works while its decisions go into the log
 FACTS_A_ROUND = 2_000
 MOST_FACTS_AHEAD = 20_000
-LEADERS_SLICE = 5_000  # records, in about 0.1 s; it then appends to the log, and so stays leader
-FOLLOWERS_SLICE = 250
+SHORTEST_SLICE = 250  # records in one turn of the event loop
+LONGEST_SLICE = 5_000  # between slices the leader appends to the log, and so stays one
+A_VIEW_S = 10e-6
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
 FAILURES_BORNE = 3  # within `BEST_FIT_S`; after these, jobs are placed by best-fit for that long
 
@@ -85,7 +86,9 @@ class Planning:
         leadership: Leadership,
         proposals: Proposals,
         flows: MeasuredFlows,
+        thread_s: Callable[[], float] = float,
     ) -> None:
+        self._thread_s = thread_s
         self._exchange = play
         self._log_follower = log_follower
         self._leadership = leadership
@@ -251,20 +254,23 @@ class Planning:
     async def _next_round_of(
         self, facts: Iterator[Fact | None], playing: asyncio.Future[PlannerReply] | None = None
     ) -> list[Fact]:
-        """Nothing starts until a leader's planner is told, so a leader takes long turns for that.
+        """Nothing starts until a leader's planner is told, so that gets half of a busy thread.
 
         Each round takes several turns of the event loop, and those are slow while agents return.
         So it goes on adding to the next round while the last is `playing`.
         """
-        some, size, steps = list[Fact](), 0, 0
+        some, size, steps = list[Fact](), 0, SHORTEST_SLICE
         leading = self._leadership.leading
         for fact in facts:
             if fact:
                 some.append(fact)
                 size += len(fact.placed) if isinstance(fact, RunningJobs) else 1
-            if (steps := steps + 1) >= (LEADERS_SLICE if leading else FOLLOWERS_SLICE):
+            if not (steps := steps - 1):
+                rested_s = self._thread_s()
                 await asyncio.sleep(0)
-                steps, leading = 0, self._leadership.leading
+                leading = self._leadership.leading
+                earned = int((self._thread_s() - rested_s) / A_VIEW_S) if leading else 0
+                steps = min(max(earned, SHORTEST_SLICE), LONGEST_SLICE)
             if size >= FACTS_A_ROUND and (
                 size >= MOST_FACTS_AHEAD or not (leading and playing) or playing.done()
             ):
