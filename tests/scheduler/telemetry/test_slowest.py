@@ -94,6 +94,12 @@ def test_a_silent_server_only_delays_the_others_reports() -> None:
     assert [each.report.compute_ms for each in merged] == [300]
 
 
+def test_a_lost_report_is_waited_for_only_until_all_have_told_of_later_loops() -> None:
+    merger = Merger(servers=2)
+    assert merger.add(measured(0, 1, [200])) + merger.add(measured(0, 2, [200])) == []
+    assert [each.report.compute_ms for each in merger.add(measured(1, 2, [300]))] == [200, 300]
+
+
 def test_a_server_that_reports_less_often_than_the_first_is_waited_for() -> None:
     merger, merged = Merger(servers=2), []
     for number in range(1, 6):

@@ -72,9 +72,10 @@ class _Loops:
             at += size
         return whole
 
-    def heard(self, number: int) -> float:
+    def is_past(self, number: int, servers: int) -> bool:
+        """Whether all have reported this loop, or a later one. No more of it will come then."""
         row = number - self._first
-        return self._rows[row * _WIDTH + _HEARD] if 0 <= row < len(self) else 0
+        return row >= 0 and max(self._rows[row * _WIDTH + _HEARD :: _WIDTH], default=0) >= servers
 
     def take(self, first: int, count: int) -> "tuple[array[float], array[float]] | None":
         """The computes and bursts of these loops, if all are here.
@@ -141,17 +142,20 @@ class Merger:
         self._gated |= is_first
         if len(measurement.burst_ms) != report.loops:
             return [self._unmerged(measurement)] if is_first else []
-        self._whole += self._loops.add(measurement, self.servers)
+        self._whole += (whole := self._loops.add(measurement, self.servers))
         if is_first:
             self._waiting.append(measurement.without_single_loops())
         ready = []
-        while self._waiting and (len(self._waiting) > MOST_WAITING or self._is_complete()):
+        may_be_complete = bool(whole) or is_first
+        while self._waiting and (
+            len(self._waiting) > MOST_WAITING or (may_be_complete and self._is_complete())
+        ):
             ready.append(self._merged(self._waiting.pop(0)))
         return ready
 
     def _is_complete(self) -> bool:
         first = self._waiting[0]
-        return self._loops.heard(first.first_loop + first.report.loops - 1) >= self.servers
+        return self._loops.is_past(first.first_loop + first.report.loops - 1, self.servers)
 
     def _mean_sent_bytes(self) -> float:
         """The mean over all servers, which differ: the end of a pipeline sends half as much."""
