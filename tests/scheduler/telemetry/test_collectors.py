@@ -1,6 +1,7 @@
 """Tracks stay in relays and proxies. Replicas hear of changes, and ask for the rest."""
 
 import random
+from unittest.mock import patch
 
 import pytest
 
@@ -93,6 +94,18 @@ def test_a_restart_of_each_keeper_in_turn_loses_nothing(shape, away_s):
         assert replica.loops.slowed_bursts_ms(site.job) == pytest.approx((300, 100), rel=0.01)
         assert replica.uses.idle == {site.job: 3}
     assert site.looping() == [21] * 3
+
+
+def test_a_track_is_handed_over_until_its_new_keeper_has_it():
+    site = Site(relays=3, replicas=1)
+    site.loop(4)
+    for holder in site.keepers():
+        site.restart(holder)
+        with patch.object(site.collectors[holder], "_adopt"):
+            site.pass_time(5)
+        site.loop(2)
+    assert site.sampled_s() == site.times_s
+    assert sum(len(each._tracks) for each in site.collectors.values()) == 2
 
 
 def test_a_keeper_that_was_cut_off_does_not_speak_from_its_old_track():

@@ -1,8 +1,8 @@
 """The telemetry of a relay or proxy: it passes on its agents' reports, and keeps jobs' tracks.
 
 Two collectors keep each track, so one's restart loses nothing. When they change, the old ones hand
-the track to the new. A replica polls with the number of the last news that it has taken. So a lost
-message, and a restart at either end, need no care, and the replica sets the pace.
+the track to the new, until those confirm it. A replica polls with the number of the last news that
+it has taken. So a lost poll, and a restart at either end, need no care, and replicas set the pace.
 
 It has no timer. Polls drive it, and its clock runs only while they come. So a pause or an outage
 is blamed on no job.
@@ -26,6 +26,7 @@ from hocket.scheduler.telemetry.parcels import AttemptId, Member, Merged, Part, 
 from hocket.scheduler.telemetry.roster import Roster
 from hocket.scheduler.telemetry.tracks import Track
 from hocket.scheduler.timeouts import (
+    HAND_AGAIN_S,
     HEARTBEAT_S,
     TRACK_IDLE_S,
     TRACKS_LOOKED_AT_S,
@@ -48,7 +49,7 @@ class Collector:
     ) -> None:
         """Without a holder, it keeps no tracks. That is so in all proxies of a replica but one."""
         self._me = None if holder is None else Member(holder, 1 + secrets.randbits(61))
-        self._send, self._clock = send, clock
+        self._holder, self._send, self._clock = holder, send, clock
         self._roster, self._mergers = Roster(relays, replicas), Mergers()
         self._other = OtherLoads()
         self._tracks: dict[AttemptId, Track] = {}
@@ -92,9 +93,10 @@ class Collector:
             ):
                 known.uses.drop(node_ranks)
                 self._tell(known)
-            case parcels.Handed(job, attempt):
-                (track := self._track((job, attempt))).adopt(item, self._clock_s)
-                self._tell(track)  # the sender may have said something else meanwhile
+            case parcels.Handed():
+                self._adopt(item)
+            case parcels.Adopted(by, job, attempt) if known := self._tracks.get((job, attempt)):
+                known.owed = tuple(member for member in known.owed if member != by)
             case _:
                 self._serve(item)
 
@@ -112,9 +114,16 @@ class Collector:
                 summary = known.summary(self._me.life, self._clock_s)
                 self._reply(replica, parcels.Answer(question, summary, samples))
 
+    def _adopt(self, handed: parcels.Handed) -> None:
+        (track := self._track((handed.job, handed.attempt))).adopt(handed, self._clock_s)
+        self._tell(track)  # the sender may have said something else meanwhile
+        if self._me:
+            self._put(handed.sender, parcels.Adopted(self._me, handed.job, handed.attempt))
+
     def _track(self, attempt: AttemptId) -> Track:
         if (track := self._tracks.get(attempt)) is None:
-            track = self._tracks[attempt] = Track(attempt, self._roster.keepers(attempt[0]))
+            keepers = self._roster.keepers(attempt[0])
+            track = self._tracks[attempt] = Track(attempt, keepers * self._is_among(keepers))
             self._round.append(track)
         track.heard_s = self._clock_s
         return track
@@ -130,7 +139,7 @@ class Collector:
             self._put(member, item)
 
     def _put(self, member: Member, item: ToCollector) -> None:
-        if self._me and member.holder == self._me.holder:
+        if member.holder == self._holder:
             self._take(item)
             return
         (items := self._unsent[member.holder]).append(item)
@@ -163,21 +172,28 @@ class Collector:
     def _is_kept(self, track: Track) -> bool:
         """Nobody says when a job ends, but one that runs goes on telling its use."""
         is_news, keepers = track.expire(self._clock_s), self._roster.keepers(track.attempt[0])
-        is_mine = self._me in keepers
-        if keepers != track.keepers or not is_mine:
-            had_it = (*track.keepers, self._me) if is_mine else ()
-            for member in keepers:
-                if member not in had_it and self._me and member.holder != self._me.holder:
-                    self._put(member, track.handed(self._clock_s))
-            is_news, track.keepers = is_news or not self._is_first(track), keepers
+        if keepers != track.keepers:
+            is_news = is_news or not self._is_first(track)
+            self._change_keepers(track, keepers)
+        if track.owed and self._me and self._clock_s > track.handed_s + HAND_AGAIN_S:
+            track.handed_s, handed = self._clock_s, track.handed(self._me, self._clock_s)
+            for member in track.owed:
+                self._put(member, handed)
         if is_news:
             self._tell(track)
         is_idle = self._clock_s > track.heard_s + TRACK_IDLE_S and not track.is_looping
-        return not is_idle and (is_mine or self._awaits_listing(keepers))
+        return not is_idle and (bool(track.owed) or self._is_among(keepers))
 
-    def _awaits_listing(self, keepers: tuple[Member, ...]) -> bool:
-        """Whether the replicas still name this collector's earlier life."""
-        return any(self._me and member.holder == self._me.holder for member in keepers)
+    def _change_keepers(self, track: Track, keepers: tuple[Member, ...]) -> None:
+        """A collector that keeps it no longer hands it to both, since it may know more."""
+        had_it = set(track.keepers).difference(track.owed) if self._is_among(keepers) else ()
+        others = (member for member in keepers if member.holder != self._holder)
+        track.owed = tuple(member for member in others if member not in had_it)
+        track.keepers, track.handed_s = keepers, -math.inf
+
+    def _is_among(self, members: tuple[Member, ...]) -> bool:
+        """The replicas may still name this collector's earlier life."""
+        return self._me in members or any(member.holder == self._holder for member in members)
 
     def _tell(self, track: Track) -> None:
         if not self._is_first(track):

@@ -124,11 +124,18 @@ class Gone(_Item, frozen=True):
 class Handed(_Item, frozen=True):
     """A track, for a collector that has just become one of its keepers."""
 
+    sender: Member
     job: str
     attempt: int
     loops: LoopsKept | None
     loops_age_s: float
     uses: list[tuple[int, TaskUse, float]]  # by node rank, each with its age
+
+
+class Adopted(_Item, frozen=True):
+    sender: Member
+    job: str
+    attempt: int
 
 
 class Poll(_Item, frozen=True):
@@ -172,7 +179,7 @@ class Traffic(_Item, frozen=True):
     by_server: dict[int, OtherTraffic]
 
 
-ToCollector = Part | Merged | Used | Beside | Gone | Handed | Poll | Ask | AskTraffic
+ToCollector = Part | Merged | Used | Beside | Gone | Handed | Adopted | Poll | Ask | AskTraffic
 ToReplica = News | Answer | Traffic
 TO_COLLECTOR: "msgpack.Decoder[list[ToCollector]]" = msgpack.Decoder(list[ToCollector])
 TO_REPLICA: "msgpack.Decoder[ToReplica]" = msgpack.Decoder(ToReplica)

@@ -1,5 +1,6 @@
 """What a collector keeps of one attempt, and whether the replicas need to hear of it."""
 
+import math
 from array import array
 
 from hocket.model.job import LEAST_LAG
@@ -28,21 +29,15 @@ class Track:
     """Its times are by its collector's clock."""
 
     __slots__ = (
-        "_looped_s",
-        "_steadiness",
-        "_told",
-        "attempt",
-        "heard_s",
-        "is_looping",
-        "keepers",
-        "loops",
-        "serial",
-        "uses",
+        "_looped_s", "_steadiness", "_told", "attempt", "handed_s", "heard_s", "is_looping",
+        "keepers", "loops", "owed", "serial", "uses",
     )  # fmt: skip
 
     def __init__(self, attempt: AttemptId, keepers: tuple[Member, ...]) -> None:
         self.attempt = attempt
         self.keepers = keepers  # as when it was last looked at
+        self.owed: tuple[Member, ...] = ()  # those of them that have yet to say that they have it
+        self.handed_s = -math.inf
         self.serial = 0  # of its latest news
         self.heard_s = self._looped_s = 0.0
         self.loops: LoopsKept | None = None
@@ -91,9 +86,9 @@ class Track:
             self.is_looping = not has_stopped
         return (self.uses.expire(now_s) and self.uses.is_news()) or has_stopped
 
-    def handed(self, now_s: float) -> Handed:
+    def handed(self, sender: Member, now_s: float) -> Handed:
         uses = [(rank, use, now_s - at_s) for rank, (use, at_s) in self.uses.by_rank.items()]
-        return Handed(*self.attempt, self.loops, now_s - self._looped_s, uses)
+        return Handed(sender, *self.attempt, self.loops, now_s - self._looped_s, uses)
 
     def adopt(self, handed: Handed, now_s: float) -> None:
         """Of two records of the loops, it keeps the one that has seen more."""
