@@ -103,6 +103,8 @@ def test_a_track_is_handed_over_until_its_new_keeper_has_it():
         site.restart(holder)
         with patch.object(site.collectors[holder], "_adopt"):
             site.pass_time(5)
+            site.loop()
+        assert site.sampled_s() == site.times_s and site.looping() == [21]
         site.loop(2)
     assert site.sampled_s() == site.times_s
     assert sum(len(each._tracks) for each in site.collectors.values()) == 2

@@ -74,7 +74,7 @@ class Summary(Struct, frozen=True, array_like=True, gc=False):
     job: str
     attempt: int
     life: int  # of the collector that made it
-    keepers: tuple[int, ...]  # as holders
+    keepers: tuple[Member, ...]
     loops: LoopSummary | None
     use: UseSummary | None
 

@@ -67,6 +67,10 @@ class Collectors:
                 send(Parcel(me, msgpack.encode([Poll(me, live, planner, 0, 0, 0)])))
         self._count_silences()
 
+    def is_live(self, member: Member, most_unanswered: int = MOST_UNANSWERED) -> bool:
+        known = self._polled.get(member.holder)
+        return bool(known and known.life == member.life and known.unanswered <= most_unanswered)
+
     def start_afresh(self) -> None:
         for known in self._polled.values():
             known.after = 0
@@ -84,10 +88,10 @@ class Collectors:
             send = self._hear if parcel.for_replica else self.proxies.get(0)
         return send(parcel) if send else None
 
-    async def ask(self, job: str, attempt: int, keepers: Iterable[int]) -> Answer | None:
+    async def ask(self, job: str, attempt: int, keepers: Iterable[Member]) -> Answer | None:
         """Asks the first of them that has just been heard, and the next if that has no answer."""
-        for holder in keepers:
-            if (known := self._polled.get(holder)) and known.unanswered <= ASKS_SECOND_AFTER:
+        for holder, life in keepers:
+            if self.is_live(Member(holder, life), ASKS_SECOND_AFTER):
                 answer = await self._questions.ask(
                     lambda n, to=holder: self.send(to, Ask(self._peers.me, n, job, attempt)),  # type: ignore[misc]
                     COLLECTOR_ANSWER_S,

@@ -27,7 +27,7 @@ class Summaries:
         uses: JobUses,
         nonce: int = 0,
     ) -> None:
-        self.collectors = Collectors(peers, self._take, self._retract, nonce)
+        self.collectors = Collectors(peers, self._hear, self._retract, nonce)
         self._log_follower = log_follower
         self._loops, self._uses = loops, uses
         self._by_job: dict[str, Summary] = {}
@@ -77,7 +77,7 @@ class Summaries:
                 ranks = [
                     rank for rank, n in enumerate(servers) if not state.servers[n].task_of(name)
                 ]
-                for holder in known.keepers:
+                for holder, _ in known.keepers:
                     self.collectors.send(holder, Gone(name, known.attempt, ranks))
 
     async def _ask(self, job: str) -> Answer | None:
@@ -93,6 +93,13 @@ class Summaries:
     def _placed(self, summary: Summary) -> Job | None:
         job = self._log_follower.state.jobs.get(summary.job)
         return job if job and job.is_placed and job.attempt == summary.attempt else None
+
+    def _hear(self, summary: Summary) -> None:
+        """A new keeper may speak before it has been handed the track. It speaks again after."""
+        known = self._by_job.get(summary.job)
+        wiser = known.keepers if known and _is_a_fresh_start(known, summary) else ()
+        if not any(it.life != summary.life and self.collectors.is_live(it) for it in wiser):
+            self._take(summary)
 
     def _take(self, summary: Summary) -> None:
         self._unplaced.pop((summary.job, summary.attempt), None)
@@ -119,6 +126,15 @@ class Summaries:
         for summary in orphans:
             self._take(replace(summary, loops=None, use=None))
         return bool(orphans)
+
+
+def _is_a_fresh_start(known: Summary, later: Summary) -> bool:
+    old, new = known.loops, later.loops
+    if not (old and known.is_current) or known.attempt != later.attempt or known.life == later.life:
+        return False
+    return not new or (
+        new.first_burst_s != old.first_burst_s and new.totals.loops < old.totals.loops
+    )
 
 
 def _fits(loops: LoopSummary, job: Job) -> bool:

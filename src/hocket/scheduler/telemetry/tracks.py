@@ -102,9 +102,8 @@ class Track:
         self.expire(now_s)
 
     def summary(self, life: int, now_s: float) -> Summary:
-        keepers = tuple(member.holder for member in self.keepers)
         loops = self._loop_summary(self.loops) if self.loops else None
-        return Summary(*self.attempt, life, keepers, loops, self.uses.summary(now_s))
+        return Summary(*self.attempt, life, self.keepers, loops, self.uses.summary(now_s))
 
     def told(self, summary: Summary, is_again: bool) -> None:
         """News is what differs from the first telling. A replica that is late hears more."""
