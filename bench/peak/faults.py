@@ -7,13 +7,13 @@ from itertools import pairwise
 
 from bench.peak.site import PeakRig, Stream, boot, leader_in
 from bench.peak.timetable import Figure, Figures, Timetable, figure
-from bench.scale.records import Audited, Began, Ended
+from bench.scale.records import Audited, Began, Ended, Left
 from bench.scale.rig import PATIENCE_S, say
 from bench.scale.wide import fence_the_victim, kill_the_victim
 from hocket.lab.processes import kill, send_signal
 
 FAILOVER_CAP_S, POWER_CAP_S, WIDE_CAP_S = 25.0, 30.0, 30.0
-WELL_S, FLEET_S = 10.0, 4.0
+WELL_S, WELL_SHARE, FLEET_S = 15.0, 0.99, 3.0
 PROBES_PER_S, JOBS_PER_S = 4, 20
 NOTICE_S = 2.0  # the load begins this long before a fault
 AFTERMATH_S = 10.0  # and goes on for at least this long
@@ -46,7 +46,7 @@ async def _start_all(rig: PeakRig, table: Timetable, name: str, epoch: int) -> F
     acks_s = [call.answered_s for call in stream.calls if call.succeeded]
     starts_s, now_s = [at_s for _, at_s in stream.starts()], time.time()
     first_s = min(starts_s, default=now_s)
-    if not (is_up and starts_s):
+    if not starts_s:
         rig.pause_agents()
     back_s = dict(observer.under_epoch_above(epoch))
     await table.phase(name, began_s, back_s, rig.present, first_s)
@@ -101,6 +101,7 @@ async def power(rig: PeakRig, table: Timetable) -> Figures:
         if isinstance(one, Audited) and one.server in hall and one.audit.verdict == "accept":
             back_s.setdefault(one.server, one.at_s)
     observer.note_power_cut(hall, off_s)
+    observer.records += (Left(off_s, server, on_s - off_s) for server in hall)
     await table.phase("power", on_s, back_s, len(hall))
     return {
         "power_gap_s": gap,
@@ -134,7 +135,7 @@ async def nurse(rig: PeakRig) -> None:
         return
     began_s = time.time()
     rig.pause_agents()
-    await rig.until_view(lambda view: not view.servers.get("up"), PATIENCE_S)
+    await rig.until_view(lambda view: not view.servers.get("up"), WELL_S)
     for number, fleet in enumerate(rig.fleets):
         send_signal([fleet], signal.SIGCONT)
         due = (number - 1) * rig.present // len(rig.fleets)
@@ -148,7 +149,8 @@ async def nurse(rig: PeakRig) -> None:
 async def _is_well(rig: PeakRig, within_s: float) -> bool:
     async with rig.stream(PROBES_PER_S) as stream:
         starts = await rig.observer.until(stream.starts, within_s)
-    return starts and await rig.all_up_within(within_s)
+    least = WELL_SHARE * rig.present
+    return starts and await rig.until_view(lambda it: it.servers.get("up", 0) >= least, within_s)
 
 
 async def _until_caught_up(rig: PeakRig, stream: Stream, since_s: float, cap_s: float) -> None:

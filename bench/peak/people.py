@@ -26,9 +26,9 @@ SETTLE_S, REST_S, BUSY_S, READ_S = 20.0, 15.0, 10.0, 20.0
 JOBS_PER_S = 10
 DASHBOARDS = 100
 READING_PROCESSES = 4
-COMMAND_CAP_S = 15.0
+COMMAND_CAP_S = 12.0
 ELEMENTS = 5_000_000
-ARRAYS_AT_ONCE, ARRAYS_CAP_S = 10, 30.0
+ARRAYS_AT_ONCE, ARRAY_WITHIN_S, ARRAYS_CAP_S = 10, 5.0, 30.0
 
 
 async def rest(rig: PeakRig, table: Timetable) -> Figures:
@@ -87,7 +87,7 @@ async def listings(rig: PeakRig, table: Timetable) -> Figures:
 async def arrays(rig: PeakRig, table: Timetable) -> Figures:
     """Each of many users submits the largest array, until one is refused."""
     queued, until_s, size = 0, time.time() + ARRAYS_CAP_S, round(rig.load * MOST_ELEMENTS)
-    waits_ms, wanted = [], rig.load**2 * ELEMENTS
+    waits_ms, wanted, rig.users.within_s = [], rig.load**2 * ELEMENTS, ARRAY_WITHIN_S
     while queued < wanted and queued == size * len(waits_ms) and time.time() < until_s:
         spec = replace(rig.traffic.job(1)[1], array=f"0-{size - 1}")
         users = PEOPLE[-1 - len(waits_ms) :: -1][:ARRAYS_AT_ONCE]

@@ -58,10 +58,9 @@ async def profiled(meter: Meter, folder: Path, part: str) -> AsyncIterator[None]
 
 
 def _stacks(file: Path) -> Counter[str]:
-    lines = (
-        (line.rpartition(" ") for line in file.read_text().splitlines()) if file.exists() else ()
-    )
-    return Counter({stack: int(count) for stack, _, count in lines})
+    """A stack that changed as it was read may be garbled."""
+    text = file.read_text(errors="replace") if file.exists() else ""
+    return Counter({stack: int(n) for stack, n in re.findall(r"^(.+) (\d+)$", text, re.M)})
 
 
 def _summary(stacks: Counter[str]) -> str:

@@ -5,6 +5,7 @@ itself as the planner's program, which is given only its policy.
 """
 
 import itertools
+import logging
 import random
 import runpy
 import sys
@@ -35,6 +36,7 @@ def _plan() -> None:
 
 if __name__ == "__main__":
     if sys.argv[1] == "scheduler":
+        logging.disable(logging.INFO)
         planner_process.HOST = "bench.peak.quick_fill"
         hocket()
     else:

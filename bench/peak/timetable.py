@@ -50,7 +50,8 @@ class Timetable:
         view = await self.rig.view()
         leader, direct = leader_in(view), sum(replica.agents for replica in view.replicas)
         limit = f"limit {self.limits_s[name]:.1f} s"
-        self.note(f"{name}: servers 50%/90%/last {marks} s; {limit}; {direct} at replicas")
+        now = f"{direct} at replicas, {self.rig.present - view.servers.get('up', 0)} not up"
+        self.note(f"{name}: servers 50%/90%/last {marks} s; {limit}; {now}")
         spans = {"to 90%": (began_s, marks_s[1]), "then": (marks_s[1], max(marks_s[2], end_s))}
         for words, span in spans.items():
             if span[1] - span[0] > 0.5:

@@ -52,6 +52,8 @@ class Ended(_Record, frozen=True):
 class Left(_Record, frozen=True):
     """The agent's connection to a replica has ended."""
 
+    for_s: float = 0.0  # if the server is known to have been off
+
 
 class Entered(_Record, frozen=True):
     """A relay or a replica has let the agent in."""

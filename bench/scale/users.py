@@ -65,6 +65,7 @@ class Users:
     def __init__(self, site: Site, first_replica: int | None = None) -> None:
         self.calls: list[Call[Any]] = []  # every one about a job
         self.jobs: list[tuple[str, str]] = []  # acknowledged, with their users
+        self.within_s = WITHIN_S  # for a call's tries
         self._site = site
         self._idle: defaultdict[tuple[str, int], list[_Connection]] = defaultdict(list)
         self._preferred = defaultdict[str, int](
@@ -104,14 +105,14 @@ class Users:
         replicas, in_doubt = len(self._site.replicas), False
         for tries, replica in enumerate(itertools.count(self._preferred[call.user]), 1):
             patience_s = FIRST_TRY_S * 2 ** min(2, (tries - 1) // replicas)
-            left_s = call.sent_s + WITHIN_S + routes.ANSWER_WITHIN_S - time.time()
+            left_s = call.sent_s + self.within_s + routes.ANSWER_WITHIN_S - time.time()
             answer = await self.try_once(call, replica % replicas, min(patience_s, left_s))
             if not isinstance(answer, api.Problem):
                 self._preferred[call.user] = replica % replicas
                 return answer
             problem = answer
             in_doubt |= answer.code == "unknown"
-            if answer.code not in WORTH_ANOTHER_TRY or time.time() > call.sent_s + WITHIN_S:
+            if answer.code not in WORTH_ANOTHER_TRY or time.time() > call.sent_s + self.within_s:
                 break
             if tries % replicas == 0:
                 await asyncio.sleep(random.uniform(0.5, 1) * FIRST_PAUSE_S * min(8, 2**tries // 8))

@@ -153,7 +153,7 @@ def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | che
             continue
         if isinstance(one, records.Left):
             # It excuses an attempt that was withdrawn. A partition would also excuse one that ran.
-            yield checked.Fault("pause", one.at_s, one.at_s, (one.server,))
+            yield checked.Fault("pause", one.at_s, one.at_s + one.for_s, (one.server,))
             continue
         process = alive.setdefault(place := (one.server, one.job, one.attempt), str(number))
         match one:
