@@ -45,12 +45,14 @@ yielded every 250 records, and sent 200 KB in each turn of the event loop. Those
 - A round goes through a file in memory, in one write.
 - A new leader hears of every job's loops and flows at once, at about 0.3 ms each. They now go 100 to a round, between starts.
 - Each start walked all silent servers five times. With nine tenths of 25,000 silent, 40 starts took 0.62 s, and now take 0.12.
+- Learning a job's flows filled an array of all the site's servers. That was 4 s of the planner's 18 in a storm at full size.
 
-The first three were not timed by themselves, since no quiet machine was free.
+The first three were not timed by themselves, since no quiet machine was free. With only the fixed long turns, one run at 100,000 servers on a quiet machine had its first
+acknowledgement after 14.6 s of a storm and its first start after 44, and 24 and 55 s for a cold start. Half of the planner's time went on flows, which all came before the first start.
 
 ## Snapshots
 
-A replica measures the processor time of each entry that it applies. The leader begins a snapshot when that adds up to 1 s, and hurries from 2 s. An estimate from counts
+A replica measures the processor time of each entry that it applies. The leader begins a snapshot between 1 and 2 s of that, going by how far the tail grew during the last one, and hurries from 2 s. An estimate from counts
 of commands was not built: one command may now change a whole hall. The rule by bytes stays, to bound the store.
 
 More snapshots had to be cheaper. Five sixths of one's cost was a second digest, to show that no record had changed in place. The digester now also keeps a sum of the
