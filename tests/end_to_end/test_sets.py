@@ -67,6 +67,7 @@ def test_a_part_restarts_alone_on_its_sound_server_and_the_others_hear(tmp_path:
     with lab, lab.client() as client:
         job = client.submit_set([spec, replace(spec, accelerators=16)], fail_apart=True).job
         eventually(lambda: Path("seen.0").exists() and Path("seen.1").exists())
+        assert printed(f"hocket exec {job}+1 -- printenv HOCKET_PART") == "1"
         before = Path("seen.0").read_text()
         lost, sound = (task.server for task in client.status(f"{job}+1").tasks)
         lab.power_off(lost)

@@ -190,3 +190,13 @@ def test_a_stop_is_shown_with_its_reason(page: Page, lab: Lab) -> None:
     expect(stops).to_contain_text("failed")
     expect(stops).to_contain_text("it exited with code 1")
     expect(page.get_by_text("Its last lines of output")).to_contain_text("the disk is full")
+
+
+def test_a_part_s_page_leads_to_the_others_of_its_set(page: Page, lab: Lab) -> None:
+    with lab.client("alice") as client:
+        job = client.submit_set([JobSpec(("true",), hold=True), JobSpec(("true",))]).job
+        visit(page, lab, "alice", f"jobs/{job}")
+        page.locator(".card", has_text="they start together").get_by_text(f"{job}+1").click()
+        expect(page.locator("h1")).to_contain_text(f"Job {job}+1")
+        expect(page.locator("main")).to_contain_text(f"{job}+0 is held")
+        client.cancel(job)

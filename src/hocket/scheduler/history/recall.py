@@ -37,8 +37,12 @@ async def find(history: Keeper, job_id: str) -> Job:
     """As people see it, and with its whole script."""
     number, index = split_label(job_id)
     if index is not None:
-        if (part := (found := await find(history, number)).spec.part) and part.index == index:
-            return found
+        try:
+            if (part := (found := await find(history, number)).spec.part) and part.index == index:
+                return found
+        except Refused as refusal:
+            if refusal.problem.code != "not_found":
+                raise
         raise Refused("not_found", f"there is no job {job_id}")
     if job := elements.known(history.state, job_id):
         return replace(job, stored_spec=history.state.scripts.whole(job.spec))
