@@ -274,3 +274,15 @@ def test_parts_lie_side_by_side_in_one_request(sizes, accelerators):
     places = [[(a, b) for a in servers[ranks] for b in slots[own]] for ranks, own in packing.places]
     assert packing.accelerators == accelerators and list(map(len, places)) == sizes
     assert len({place for own in places for place in own}) == sum(sizes)
+
+
+def test_after_a_restore_a_part_is_released_though_another_has_succeeded():
+    site = running(*[replace(ONE, restarts=1)] * 2)
+    site.report(0, "1", OK)
+    site.report(1, "2", CRASH)
+    site.do(commands.Restored(int(site.now_s), epoch=site.epoch))
+    for server in range(4):
+        site.fence(server)
+    assert states(site) == ["succeeded", "held"]
+    site.do(commands.Release("2", "admin"))
+    assert states(site) == ["succeeded", "queued"]

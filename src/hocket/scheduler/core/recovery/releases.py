@@ -75,12 +75,12 @@ def _check_parts(state: State, restored: list[Job]) -> None:
     for job in restored:
         if objection := _objection(state, job, None):
             raise Refused("conflict", objection)
-    if not (job := restored[0]).starts_with or not job.spec.part:
+    if not (job := restored[0]).starts_with:
         return
     own = parts.unfinished(state, job)
-    if len(own) < job.spec.part.count or any(it.is_placed or it.cancelled for it in own):
+    if len(own) < job.starts_with or any(it.is_placed or it.cancelled for it in own):
         advice = "cancel it, and submit it anew if it should run again"
-        raise Refused("conflict", f"other parts of job {job.id}'s set run or have ended; {advice}")
+        raise Refused("conflict", f"other parts of job {job.id}'s set run, or were forgotten; {advice}")
 
 
 def _release_elements(
