@@ -31,10 +31,12 @@ Tests found two flaws in that:
 
 `bench/run outages --groups 8`, on 3,000 servers for five days, with four seeds:
 
-| huge jobs as | scheduler | goodput | they train | their wait for all groups |
+| huge jobs as | scheduler | goodput | they train | their wait for all servers |
 | --- | --- | --- | --- | --- |
+| one job | Hocket | 93.8% | 94.3% | 9.9 min |
+| one job | Slurm, best-fit with expedited requeues | 87.6% | 84.9% | 486 min |
 | 8 groups, a set | Hocket | 96.4% | 98.6% | 1.4 min |
-| 8 groups, an array | Slurm, best-fit with expedited requeues | 95.5% | 97.9% | 372 min |
+| 8 groups, an array | the same Slurm | 95.5% | 97.9% | 372 min |
 
 Nobody has checked the model against a real training. It assumes that:
 
@@ -43,6 +45,18 @@ Nobody has checked the model against a real training. It assumes that:
 - an array's groups do useful work before all have started, and pay nothing for being scattered, since traffic between groups is not simulated.
 
 Slurm has only that one setting here, and not the best of four.
+
+## A drill with torchft
+
+torchft 0.2 trained a tiny model as three groups of one server, in a lab of four on one busy machine. Each minute for ten minutes, one group's server lost its power and rebooted.
+Time counts as training if a group's committed steps were under 2 s apart. Each was run once, by hand.
+
+| the groups as | some group trains | the mean group trains | restarts of groups |
+| --- | --- | --- | --- |
+| a set that fails apart | 96% | 89% | 10, each of the group that was hit |
+| one job that restarts | 49% | 48% | 21 |
+
+The one job lost much of that to its pause before a restart, which doubles when faults come so close together. It missed some of the faults for that reason, and it loaded no checkpoint.
 
 ## What is not done
 

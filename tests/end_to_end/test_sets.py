@@ -74,6 +74,8 @@ def test_a_part_restarts_alone_on_its_sound_server_and_the_others_hear(tmp_path:
         eventually(Path("began.1.2").exists)
         assert sound in [task.server for task in client.status(f"{job}+1").tasks]
         eventually(lambda: before != Path("seen.0").read_text() == Path("seen.1").read_text())
+        client.cancel(f"{job}+0")
+        assert client.wait(f"{job}+0", DEADLINE_S).state == "cancelled"
         Path("enough").touch()
         parts = client.wait(job, DEADLINE_S).parts
-        assert [(it.state, it.attempt) for it in parts] == [("succeeded", 1), ("succeeded", 2)]
+        assert [(it.state, it.attempt) for it in parts] == [("cancelled", 1), ("succeeded", 2)]

@@ -285,7 +285,7 @@ def test_a_full_disk_does_not_make_a_submission_pass_for_refused(client: Client,
 def test_sbatch_does_not_call_an_unknown_submission_refused(
     client: Client, capsys: pytest.CaptureFixture[str]
 ) -> None:
-    with patch.object(Client, "submit", side_effect=OutcomeUnknown("no answer", "its-key")):
+    with patch.object(Client, "submit_set", side_effect=OutcomeUnknown("no answer", "its-key")):
         assert main.run("sbatch", ["--wrap", "true"]) == 75
     assert "--key its-key" in capsys.readouterr().err
 

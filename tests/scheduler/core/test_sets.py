@@ -172,12 +172,13 @@ def test_a_requeued_script_brings_its_parts_back():
     assert states(site) == ["queued"] * 2
 
 
-def test_a_running_part_can_be_cancelled_alone_unless_it_is_the_first():
-    site = running(ONE, ONE, ONE)
+@pytest.mark.parametrize(("spec", "apart"), [(ONE, False), (ONE, True), (SCRIPT, False)])
+def test_a_running_part_is_cancelled_alone_unless_it_has_the_script(spec, apart):
+    site = running(spec, spec, spec, fail_apart=apart)
     site.do(commands.Cancel("2", "alice"))
     assert states(site) == ["running", "stopping", "running"]
     site.do(commands.Cancel("1", "alice"))
-    assert all(job.cancelled for job in site.state.jobs.values())
+    assert [job.cancelled for job in site.state.jobs.values()] == [True, True, spec is SCRIPT]
 
 
 def test_a_waiting_set_is_cancelled_whole():

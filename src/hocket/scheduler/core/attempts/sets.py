@@ -10,7 +10,7 @@ Parts that fail apart are ordinary jobs from then on. Otherwise:
     fails, or runs out of time  fail
     is to run again             are evicted, to start with it; the set fails if they may not
     succeeds                    go on
-    is cancelled                go on, unless it is the first or the set has yet to start
+    is cancelled                go on, unless the set has yet to start
 
 A batch script runs in the first part, and the others only serve its steps. They end as it does, and
 the time limit of one of them ends no other.
@@ -74,7 +74,7 @@ def _ends_its_set(job: Job, end: End, others: list[Job]) -> bool:
     spec = job.spec
     assert spec.part
     if end == "cancel":
-        return parts.is_first(job) or not any(map(_has_begun, others))
+        return bool(spec.batch and parts.is_first(job)) or not any(map(_has_begun, others))
     if spec.batch:
         return parts.is_first(job) or (end == "fail" and job.stop_cause != "time_limit")
     return end == "fail" and not spec.part.fail_apart

@@ -80,7 +80,9 @@ def _check_parts(state: State, restored: list[Job]) -> None:
     own = parts.unfinished(state, job)
     if len(own) < job.starts_with or any(it.is_placed or it.cancelled for it in own):
         advice = "cancel it, and submit it anew if it should run again"
-        raise Refused("conflict", f"other parts of job {job.id}'s set run, or were forgotten; {advice}")
+        raise Refused(
+            "conflict", f"other parts of job {job.id}'s set run, or were forgotten; {advice}"
+        )
 
 
 def _release_elements(
