@@ -9,6 +9,7 @@ from hocket.model.api import (
     ClusterView,
     Index,
     Input,
+    JobState,
     JobSummary,
     LinkView,
     ServerState,
@@ -85,6 +86,20 @@ class JobRow(JobSummary, frozen=True, omit_defaults=True, gc=False):
     The waiting elements of an array that share their holds, name, time limit and priority are one
     row. It is the first one's, and its `job` is like `12_[3-9%2]`.
     """
+
+    # With defaults, the usual values are left out.
+    priority: int = 0
+    state: JobState = "running"
+    reason: str = ""
+    cancelled: bool = False
+    attempt: int = 1
+    exit_code: int | None = None
+    timed: bool = False
+    submitted_s: float = 0.0
+    started_s: float | None = None
+    finished_s: float | None = None
+    hung_since_s: float | None = None
+    array: dict[JobState, int] | None = None
 
 
 class JobRows(Struct, frozen=True):

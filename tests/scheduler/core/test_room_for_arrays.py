@@ -82,3 +82,14 @@ def test_an_array_waits_while_the_history_takes_no_finished_jobs(site, monkeypat
     assert not queued(site) and counts(site, array)["cancelled"] < 300
     site.do(commands.Stored(Link(history.last_serial(site.state), 0)))
     assert len(queued(site)) == 100
+
+
+def test_a_cancelled_array_ends_once_the_machines_are_trusted_after_a_restore(site):
+    site.keeps_revocations = False
+    array = site.submit(replace(sweep("0-999"), hold=True))
+    site.do(commands.Restored(1_900_000_000), Cancel(array, "alice"))
+    for number, server in enumerate(site.state.servers):
+        site.report(number, boot="again", replaces=server.incarnation)
+    assert not site.state.unheard and counts(site, array) == {"held": 1000}
+    site.do(commands.TrustMachines())
+    assert site.state_of(array) == "cancelled"

@@ -71,10 +71,13 @@ async def list_rows(call: Call[RowQuery]) -> JobRows:
             found += rows.of(job, query.pending, query.name)
         return JobRows(found, None)
     async for numbers in _newest_first(call.indexes.jobs, user, kinds, query.before):
-        for number in numbers:
-            if query.name is None and (row := rows.kept(str(number))):
+        ids = list(map(str, numbers))
+        if query.name is None and not query.pending:
+            await rows.make(ids)
+        for number, job_id in zip(numbers, ids, strict=True):
+            if query.name is None and (row := rows.kept(job_id)):
                 found += [row] * (not query.pending)
-            elif (job := call.replica.state.jobs.get(str(number))) and not job.is_finished:
+            elif (job := call.replica.state.jobs.get(job_id)) and not job.is_finished:
                 found += rows.of(job, query.pending, query.name)
                 if job.array:
                     await asyncio.sleep(0)

@@ -1,5 +1,6 @@
 """The rows that `squeue` shows. That of a placed job is made once for each change to the job."""
 
+import asyncio
 from collections.abc import Iterable, Iterator
 
 from msgspec.structs import astuple, replace
@@ -12,6 +13,8 @@ from hocket.scheduler.api.job_summaries import holds_of, summary
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import Changes, State
+
+MOST_CHARGED = 10  # so few rows are not worth a task
 
 _Span = tuple[int, int]  # of indices: the first and the last
 
@@ -28,6 +31,18 @@ class Rows(Index[str]):
         yield from (row for row in _waiting(self.state, job) if name in (None, row.name))
         for element in () if only_pending else elements.made(self.state, job, PLACED):
             yield from self.of(element, only_pending, name)
+
+    async def make(self, job_ids: Iterable[str]) -> None:
+        """All readers share a placed job's row, so it is made in a task that is charged to none."""
+
+        async def make_them() -> None:
+            for job in lacking:
+                if self.state.jobs.get(job.id) is job:
+                    self._row(job)
+
+        jobs = (self.state.jobs.get(it) for it in job_ids if it not in self._rows)
+        if len(lacking := [job for job in jobs if job and job.is_placed]) > MOST_CHARGED:
+            await asyncio.create_task(make_them())
 
     def kept(self, job_id: str) -> JobRow | None:
         return self._rows.get(job_id) if self._of is self.state else None

@@ -83,7 +83,8 @@ def advance(state: State) -> None:
     doubted, changes.doubted = changes.doubted, []
     if not state.awaits_a_server():
         _end_held(state, state.by_state["held"] if heard else doubted)
-        for array in map(state.jobs.__getitem__, sorted(state.arrays) if heard else ()):
+        arrays = state.arrays.keys() if heard else state.arrays.keys() & doubted
+        for array in map(state.jobs.__getitem__, sorted(arrays)):
             if array.progress.doubt:
                 revival.end_unmade(state, array)
 

@@ -81,7 +81,7 @@ def note_marks(state: State, names: Collection[str]) -> None:
     moved = {n for n in numbers if not _is_marked(state, n, state.servers[n])}
     ledger.recovery.superseded = tuple(sorted(set(ledger.recovery.superseded) - numbers | moved))
     if was_awaited and not state.awaits_a_server():
-        state.changes.doubted += state.by_state["held"]
+        state.changes.doubted += *state.by_state["held"], *state.arrays
 
 
 def _await_added_servers(state: State, names: Collection[str]) -> None:
@@ -148,4 +148,4 @@ def trust(state: State, _: TrustMachines) -> Done:
 
 def _end_doubt(state: State) -> None:
     state.ledger.recovery.machines_in_doubt_since_s = None
-    state.changes.doubted += state.by_state["held"]
+    state.changes.doubted += *state.by_state["held"], *state.arrays
