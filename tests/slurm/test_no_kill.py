@@ -5,9 +5,11 @@ import sysconfig
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 
 from hocket.client import Client, Refused
+from hocket.lab import power
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import api, routes
 from tests.slurm.test_scripts import output, submit
@@ -31,7 +33,11 @@ def is_fenced(client: Client, server: int) -> bool:
     return False
 
 
-def test_only_the_steps_on_it_fail(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("refuses", [True, False])
+def test_only_the_steps_on_it_fail(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, refuses: bool
+) -> None:
+    """A dead machine refuses no connection, so nor do paused processes in its place."""
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("HOCKET_SITE", str(tmp_path / "site"))
     monkeypatch.setenv("PATH", sysconfig.get_path("scripts"), prepend=os.pathsep)
@@ -39,9 +45,15 @@ def test_only_the_steps_on_it_fail(tmp_path: Path, monkeypatch: pytest.MonkeyPat
     with lab, lab.client() as client:
         job = submit(SCRIPT)
         eventually(lambda: len([*Path().glob("began.*")]) == 8)
-        lab.power_off(lost := client.status(job).tasks[2].server)
+        lost = client.status(job).tasks[2].server
+        for process in () if refuses else power.processes_of(lab.folder, lost):
+            with suppress(psutil.NoSuchProcess):
+                process.suspend()
+        if refuses:
+            lab.power_off(lost)
         eventually(lambda: is_fenced(client, lost))
         lines = output(client, job)
+        lab.power_off(lost)
         assert sorted(lines[:3]) == ["patient", "patient", "sound"]
         assert lines[3:7] == ["all 255", "lost 255", "patient 255", "sound 0"]
         assert lines[7:] == ["left", "left", "refused"]
