@@ -52,6 +52,9 @@ class Sets(Feature):
         self._is_drawing, self._others = False, ()
         self._begun = {}  # by set, the attempts that were last let begin together
         self._excused = set()
+        self._cancelled = (
+            set()
+        )  # with cause, which a restore may forget before a server tells of it
 
     equip = staticmethod(CpuJobs.equip)
 
@@ -136,7 +139,11 @@ class Sets(Feature):
         others = [it for it in others if it.id != job.id]
         has_ended = any(it.cancelled or it.state == "failed" for it in others)
         if job.cancelled and "of its set" in job.reason:
-            assert has_ended or "could not start" in job.reason, "sets: cancelled for no reason"
+            had_cause = has_ended or "could not start" in job.reason
+            assert had_cause or (job.key, job.reason) in self._cancelled, (
+                "sets: cancelled for no reason"
+            )
+            self._cancelled.add((job.key, job.reason))
             self.checks.ends_with_its_set(job.id)
         orders = [it.cause for it in job.latest.orders if "of its set" in it.reason]
         if job.set_end and attempt not in self._excused:
