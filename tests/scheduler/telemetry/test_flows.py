@@ -130,3 +130,15 @@ def test_a_server_in_the_wrong_rack_is_named() -> None:
     assert (
         "a spine between gpu0 and gpu1, but the cluster file has them in one rack" in finding.what
     )
+
+
+def test_a_new_planner_is_told_the_flows_over_several_rounds(monkeypatch):
+    monkeypatch.setattr(flows, "MEASURED_A_ROUND", 1)
+    monkeypatch.setattr(flows, "now_s", lambda: 0.0)
+    measured = MeasuredFlows(Mock(state=(site := Driver()).state), Mock())
+    jobs = [site.run(JobSpec(("train",), 16), first, first + 1) for first in (0, 2)]
+    for server in range(4):
+        outflows = Outflows(server, (server ^ 1,), (1.0,), (-1,))
+        measured.from_agent(server, Flows(jobs[server // 2], 1, outflows))
+    rounds = measured.take_all(), measured.take_news(), measured.take_news()
+    assert [[each.job for each in facts] for facts in rounds] == [jobs[:1], jobs[1:], []]

@@ -89,9 +89,9 @@ class MeasuredFlows:
             if (job := self._jobs.get(task.job)) and server in job.by_source:
                 yield Flows(task.job, job.attempt, job.by_source[server])
 
-    def take_news(self, most: int | None = MEASURED_A_ROUND) -> list[FlowsMeasured]:
+    def take_news(self) -> list[FlowsMeasured]:
         news, whole = [], (name for name, job in self._untold.items() if job.is_whole)
-        for name in list(islice(whole, most)):
+        for name in list(islice(whole, MEASURED_A_ROUND)):
             job = self._untold.pop(name)
             if not self._log_follower.state.jobs[name].latest.partly_released:
                 news.append(
@@ -101,11 +101,11 @@ class MeasuredFlows:
         return news
 
     def take_all(self) -> list[FlowsMeasured]:
-        """The flows of all jobs, for a new planner."""
+        """For a new planner, all are news again. It starts jobs before it has heard the rest."""
         self._untold = dict(self._jobs)
         for job in self._jobs.values():
             job.untold = set(job.by_source)
-        return self.take_news(None)
+        return self.take_news()
 
     def changed(self, changes: Changes | None) -> None:
         self._follow_pods()

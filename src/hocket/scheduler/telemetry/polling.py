@@ -5,6 +5,7 @@ A proxy has no connection but to its replica. So its parcels pass through replic
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec import msgpack
 
@@ -17,10 +18,12 @@ from hocket.scheduler.timeouts import COLLECTOR_ANSWER_S
 from hocket.site.containment import contained
 
 SUMMARIES_A_POLL = 2000  # from all collectors together
+EARLY_POLLS, EARLY_SUMMARIES = 60, 200  # a replica that has just started has its agents to take in
 # Polls are counted, not timed, since it may be this replica that was paused.
 MOST_UNANSWERED = 8
 POLLS_TO_SUCCEED = 240  # for others to take over the jobs of a collector that is gone
 ASKS_SECOND_AFTER = 2
+PATIENCE = 3  # times as long, for what the replica itself knows next to nothing of
 
 Send = Callable[[Parcel], None]
 
@@ -46,6 +49,7 @@ class Collectors:
         self._peers = peers
         self._take, self._retract = take, retract
         self._polled: dict[int, _Polled] = {}  # by holder
+        self._polls = 0
         self._gone: dict[int, int] = {}  # by life, the polls since it was last heard
         self._questions = Questions[Answer](nonce)
         self._inquiry = Inquiry(nonce, ())
@@ -58,7 +62,9 @@ class Collectors:
             for holder, known in self._polled.items()
             if known.unanswered < MOST_UNANSWERED and holder in holders
         )
-        most = SUMMARIES_A_POLL // max(1, min(len(self.relays), len(live)) or len(live))
+        self._polls += 1
+        most = SUMMARIES_A_POLL if self._polls > EARLY_POLLS else EARLY_SUMMARIES
+        most //= max(1, min(len(self.relays), len(live)) or len(live))
         for holder in holders:
             known = self._polled.get(holder) or _Polled(0)
             self.send(holder, Poll(me, live, planner, known.life, known.after, max(1, most)))
@@ -88,13 +94,15 @@ class Collectors:
             send = self._hear if parcel.for_replica else self.proxies.get(0)
         return send(parcel) if send else None
 
-    async def ask(self, job: str, attempt: int, keepers: Iterable[Member]) -> Answer | None:
+    async def ask(
+        self, job: str, attempt: int, keepers: Iterable[Member], is_patient: bool
+    ) -> Answer | None:
         """Asks the first of them that has just been heard, and the next if that has no answer."""
-        for holder, life in keepers:
-            if self.is_live(Member(holder, life), ASKS_SECOND_AFTER):
+        for keeper in keepers:
+            if self.is_live(keeper, MOST_UNANSWERED if is_patient else ASKS_SECOND_AFTER):
                 answer = await self._questions.ask(
-                    lambda n, to=holder: self.send(to, Ask(self._peers.me, n, job, attempt)),  # type: ignore[misc]
-                    COLLECTOR_ANSWER_S,
+                    partial(self._send_question, keeper.holder, job, attempt),
+                    COLLECTOR_ANSWER_S * (PATIENCE if is_patient else 1),
                 )
                 if answer and (answer.summary.loops or answer.summary.use):
                     return answer
@@ -107,6 +115,9 @@ class Collectors:
         for holder in asked:
             self.send(holder, parcels.AskTraffic(self._peers.me, inquiry.question, servers))
         return inquiry
+
+    def _send_question(self, holder: int, job: str, attempt: int, question: int) -> None:
+        self.send(holder, Ask(self._peers.me, question, job, attempt))
 
     def _hear(self, parcel: Parcel) -> None:
         item = parcels.TO_REPLICA.decode(parcel.data)

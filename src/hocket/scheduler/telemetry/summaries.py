@@ -40,7 +40,7 @@ class Summaries:
         await asyncio.gather(*(self._ask(job) for job in jobs if job in self._by_job))
 
     async def samples(self, job: str) -> list[LoopSample]:
-        answer = await self._ask(job)
+        answer = await self._ask(job) or await self._ask(job, is_patient=True)
         if (track := self._loops.tracks.get(job)) is None:
             return []
         packed = (answer and answer.samples) or samples.packed(track.freshest.latest)
@@ -80,9 +80,9 @@ class Summaries:
                 for holder, _ in known.keepers:
                     self.collectors.send(holder, Gone(name, known.attempt, ranks))
 
-    async def _ask(self, job: str) -> Answer | None:
+    async def _ask(self, job: str, is_patient: bool = False) -> Answer | None:
         known = self._by_job.get(job)
-        answer = known and await self.collectors.ask(job, known.attempt, known.keepers)
+        answer = known and await self.collectors.ask(job, known.attempt, known.keepers, is_patient)
         if not (answer and known and self._placed(known)):
             return None
         if self._by_job.get(job) is known:  # or else news has come meanwhile, which may be later
