@@ -41,7 +41,7 @@ A relay vouches only for agents that it heard in the last 2.5 s, and whose statu
 That a roll call is due stands in the log, since a leader that died during one would otherwise leave its successor trusting old records.
 
 **Everybody is told again, but slowly.** The prototype had the relay say up to which position each agent was told. That is wrong after a replica has diverged, after a new sealing key, and for lost peers,
-which are in no list of changes. Now a new home tells at once those whose job is starting, stopping or changing, and the rest at 2,500 a second. The first group is only a guess at urgency, and nothing rests on it.
+which are in no list of changes. Now a new home tells at once those whose job is starting, stopping or changing, and the rest at 500 a second. The first group is only a guess at urgency, and nothing rests on it.
 
 **A bitmap needs a digest.** A report names its agent's incarnation, so that a dead agent's late word counts for nothing. A command for many carries one hash of all their incarnations, is refused whole if it differs,
 and is then made again. A position in each server's record would have done too, at the cost of a stored field.
@@ -55,6 +55,20 @@ The age now counts, and the corrections travel with the servers' return. That is
 - That turning callers away would be enough. Half of the agents then sat at their second relay, and each moved back at the cost of two handshakes and a silence. That made the first start later than before.
 - That those moves could be spread over ten minutes. A trickle of 20 silences a second is enough to have the placement of a wide job refused again and again. Such agents now stay.
 - That a power cut's gap came from load. The planner kept placing jobs in the dark hall for the 6 s until its loss was noticed.
+
+## At full size
+
+One run of `bench/run peak` on 32 quiet cores, before a relay doubted dark rows, agents stayed at their second relay, launches had a common part, and joins made way for a briefing:
+
+| s | first acknowledgement | first start | target |
+| --- | --- | --- | --- |
+| storm | 14.6 | 44 | 20 |
+| cold start | 24 | 55.5 | 35 |
+| the wide job's restart | | 10.7 | 5 |
+| the longest gap as 8,000 servers go off and return, with no election | | 0.7 | 2 |
+
+Before all of this, that cold start had no start in 200 s. The leader's thread was nine tenths busy in both starts, and the planner's briefing had to share it. Telling agents again, then at 2,500 a second, took 13%.
+So that pace was cut to a fifth, and so is that of joins while a replica briefs its planner. Neither has been measured by itself.
 
 ## What stands in the way
 

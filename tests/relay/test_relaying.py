@@ -288,8 +288,9 @@ async def test_agents_that_come_in_an_outage_wait_at_the_relay_and_join_at_the_h
     assert all(host.got(Homeless) and not host.got(Desired) for host in scene.hosts)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("hocket.scheduler.agents.relays.JOINS_A_SLICE", 1)
-        patch.setattr("hocket.scheduler.agents.relays.JOIN_EVERY_S", 3.0)
+        patch.setattr("hocket.scheduler.agents.relays.JOIN_SLOWLY_S", 3.0)
         scene.homes.append(home := Home(scene, 0, scene.site))
+        home.relays.must_spare_the_thread = lambda: True
         for joined in 1, 2, 3:
             await scene.wait(2.9)
             assert len(home.sessions) == joined

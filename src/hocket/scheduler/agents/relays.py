@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
 from typing import Protocol
 
@@ -13,6 +13,7 @@ from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import (
     JOIN_EVERY_S,
+    JOIN_SLOWLY_S,
     RELAY_LOST_S,
     RELAYS_FIRST_S,
     now_s,
@@ -40,6 +41,7 @@ class Relays:
         self.addresses = addresses
         self.links: dict[int, Link] = {}  # by relay
         self.signer: Signer | None = None  # of their passes
+        self.must_spare_the_thread: Callable[[], bool] = bool
         self._peers = peers
         self._sessions = sessions
         self._choices_of = cache(partial(relays_of, relays=addresses))
@@ -60,7 +62,8 @@ class Relays:
             if link and link.is_home and FIRST_RELAY + relay not in self._sessions.whole_holders:
                 link.put(RoomToJoin(JOINS_A_SLICE))
                 self._joining.append(relay)
-                asyncio.get_running_loop().call_later(JOIN_EVERY_S, self._make_room)
+                pause_s = JOIN_SLOWLY_S if self.must_spare_the_thread() else JOIN_EVERY_S
+                asyncio.get_running_loop().call_later(pause_s, self._make_room)
                 return
 
     def go_first_for(self, server: int) -> bool:

@@ -101,6 +101,7 @@ class Planning:
         self._tick_s = -math.inf  # when it is to decide even with no news
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
+        self.is_briefing = False
         self._is_loading, self._has_compiled = True, False
         self._answered_s = -math.inf
         self._awaited_s = math.inf  # since when a job may have waited only for that
@@ -155,7 +156,11 @@ class Planning:
                 continue
             self._briefed, self._measured, self.plainly = None, {}, False
             if self._may_brief(plainly):
-                await self._brief(plainly)
+                self.is_briefing = True
+                try:
+                    await self._brief(plainly)
+                finally:
+                    self.is_briefing = False
             elif self._is_loading:
                 await asyncio.sleep(RETRY_S)
                 await self._play(Round())
