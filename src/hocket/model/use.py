@@ -12,8 +12,9 @@ from hocket.model.spec import Name
 
 USE_REPEATED_S = 120.0  # a new verdict is reported at once
 MOST_S = 1e15  # in a total, since JSON has no infinity
+MOST_AMOUNT = 2**40
 
-Amount = Annotated[int, Meta(ge=0, le=2**40)]
+Amount = Annotated[int, Meta(ge=0, le=MOST_AMOUNT)]
 Seconds = Annotated[float, Meta(ge=0)]
 
 

@@ -157,3 +157,12 @@ def test_every_replica_names_an_idle_element_and_its_array(tmp_path, monkeypatch
         assert run(["jobs", "--idle", "--site", str(site.site.folder)]) == 0
         line = capsys.readouterr().out.splitlines()[-1]
         assert "running, idle" in line and "7 accelerators unused for" in line
+
+
+def test_absurd_figures_of_one_job_do_not_stop_the_news_of_others():
+    site = Site()
+    other, absurd = site.run(JobSpec(("train",), 8), 2), TaskUse(memory_mib=2**40)
+    site.tell(2, Measurement(other, 1, 1, Report(10**14, 1, 0, 1, 1, 0), 1.0))
+    site.tell(2, UseReport(other, 1, ASLEEP))
+    site.hear(absurd, absurd)
+    assert site.uses.idle == {other: 8} and not site.loops.tracks

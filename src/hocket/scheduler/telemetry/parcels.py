@@ -10,6 +10,7 @@ from hocket.model.use import TaskUse
 from hocket.scheduler.telemetry.stragglers import LastingLag, Stragglers
 
 _PLAUSIBLE = 1e15
+_MOST_LOOPS = 10**9  # in one report, so that their sum can be encoded
 
 AttemptId = tuple[str, int]
 
@@ -190,4 +191,5 @@ def is_plausible(measurement: Measurement) -> bool:
     values = astuple(report)
     bounded = sum(values) < _PLAUSIBLE and min(values) >= 0  # the sum is NaN if any is
     paired = len(measurement.compute_ms) == len(measurement.burst_ms)
-    return bounded and paired and report.loops > 0 and report.compute_ms + report.burst_ms > 1e-6
+    has_loops = 0 < report.loops <= _MOST_LOOPS
+    return bounded and paired and has_loops and report.compute_ms + report.burst_ms > 1e-6

@@ -138,7 +138,8 @@ class Collectors:
         if news.after == known.after:
             known.after = news.upto
             for summary in news.summaries:
-                self._take(summary)
+                with contained("take in a job's telemetry"):
+                    self._take(summary)
 
     def _count_silences(self) -> None:
         for holder, known in list(self._polled.items()):

@@ -5,7 +5,7 @@ from operator import add, sub
 
 from msgspec.structs import astuple
 
-from hocket.model.use import USE_REPEATED_S, TaskUse
+from hocket.model.use import MOST_AMOUNT, USE_REPEATED_S, TaskUse
 from hocket.scheduler.telemetry.parcels import UseSummary
 
 REPORTS_MISSED = 2.5  # after which nothing is known of a task
@@ -49,7 +49,8 @@ class TaskUses:
         if not self.by_rank:
             return None
         quiet_s = max(0.0, now_s - self._idle_since_s)
-        return UseSummary(len(self.by_rank), self._total, self._at_rest, quiet_s)
+        total = TaskUse(*(min(each, MOST_AMOUNT) for each in astuple(self._total)))
+        return UseSummary(len(self.by_rank), total, self._at_rest, quiet_s)
 
     def told(self, summary: UseSummary | None) -> None:
         self._told = summary
