@@ -1,8 +1,9 @@
 """A report that waited through an outage does not make a dead server look alive."""
 
 import asyncio
+import math
 from functools import partial
-from unittest.mock import MagicMock, Mock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 from msgspec import Raw, msgpack
@@ -21,6 +22,7 @@ from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.servers.in_bulk import digest_of
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Downtime
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.leadership import Leadership
@@ -169,3 +171,24 @@ def test_the_servers_of_a_replica_that_has_left_the_site_become_silent() -> None
         replica._watchdog.overdue.return_value = []
         Replica._sweep(replica)
     assert 4 in replica._watchdog.overdue.call_args.args[1]
+
+
+def test_a_store_that_loses_every_answer_is_no_outage_while_entries_get_in() -> None:
+    """Or each entry would begin a roll call anew, and no request would ever be appended."""
+    follower = Mock(state=State(), absorbed_s=-math.inf, position=0, divergence="")
+    follower.barrier, times_s = AsyncMock(), iter([100, 102, 104, 106, 108, 120, 122])
+
+    async def lead() -> None:
+        now_s = next(times_s)
+        asyncio.get_running_loop().time = lambda: now_s
+        follower.position = follower.state.ledger.position = follower.position + 1
+
+    async def outages() -> int:
+        leader = Leadership(FOUR_SERVERS, Mock(), follower, Mock(), Mock())
+        leader._lead, leader._downtime_since, leader.outage = lead, Mock(), Mock()
+        with pytest.raises(RuntimeError, match="StopIteration"):
+            await leader.run()
+        return leader.outage.begin.call_count
+
+    with patch.multiple(Leadership, leading=True, is_log_overdue=False):
+        assert asyncio.run(outages()) == 2
