@@ -28,7 +28,7 @@ from hocket.scheduler.replication.log import (
     is_earlier_entry,
     position_of,
 )
-from hocket.scheduler.timeouts import READS_GAP_S, RETRY_S, STORE_BEHIND_S, now_s
+from hocket.scheduler.timeouts import RETRY_S, STORE_BEHIND_S, now_s
 from hocket.store.gateway import OutcomeUnknown
 
 logger = logging.getLogger(__name__)
@@ -166,8 +166,6 @@ class LogFollower:
                 if not reader.done():
                     reader.set_result(None)
             self.unanswered_s = now_s() if self._wanted.is_set() else math.inf
-            if len(self._readers) > len(readers) and not self._early:  # more have come meanwhile
-                await asyncio.sleep(READS_GAP_S)
 
     async def replay(self, until: int) -> State | None:
         """A second state, from the store alone. It is later than `until` if the snapshot is."""
