@@ -37,6 +37,9 @@ The limit is the encoding: 0.2 s for those rows, and under 0.1 ms for `sinfo`.
 - **An overview that is a few seconds old.** The prototype shared the whole answer. With racks in an index, all that comes from the log is exact, for 0.6 ms. Only the links' loads are shared, and they are estimates anyway.
 - **Indexes in the state.** Every submission would pay for them on every replica, with or without readers.
 - **A process for reads.** It would need a second copy of the state. With 2,000 users and 100 dashboards at 12,000 servers the busiest thread used 0.38 of a core, with a flat profile, so it was not built.
+- **A pause of 10 ms between reads of the log's head,** while readers keep coming (5be26b53, undone). In two alternate runs each at 12,000 servers, on a machine with a load of 70,
+  the store went from 0.53 and 0.59 of a core to 0.36 and 0.37. But `squeue`'s median went from 32 and 33 ms to 42 and 56, and acknowledgements' p99 did not improve: 185 and 323 ms, against 330 and 329.
+  Try it again on quiet cores if the store becomes the limit.
 
 ## Arrays
 
@@ -51,6 +54,10 @@ A test applies random streams to a second state, in which each gets a record at 
 - The first version built its indexes in the background from the start. That took 4 s of the thread just when the agents were coming back. They are now built only while the thread is under half busy, or for a reader.
 - A named tuple and three dictionaries for each queued job cost 500 bytes, a sixth of the job. The index now points at the records, and is made only for a reader.
 - Releasing one unmade element after a restore stored it without taking it out of its array's ranges. The random streams found that.
+- Cancelled and forgotten elements were ended only when the last server reported, and not when the doubt ended by trusting the machines. One fresh seed in 55 found that.
+- At 100,000 servers the first version's `squeue` still took an operator over 15 s. Making the rows takes 3.5 s, and a caller gets a quarter of the thread, which would explain it.
+  Shared rows are now charged to nobody, and leave out their usual values.
+- In that run 31 dashboards were refused, and surveys of the links were 8% of the thread. The overview now waits a second for a survey, and then comes without it.
 
 ## What stands in the way
 
@@ -64,4 +71,4 @@ All were measured on the same state.
 | the status of a job of 16,384 servers | 50 ms, and 1.3 MB | It lists each task. |
 | a reservation by count | not measured; judging every job took 2.9 s for another command | It chooses by when each job ends. |
 
-A waiting job's row is made anew for each read, since what it waits for depends on other jobs.
+With full domain names, `sinfo` writes out and sorts every name, which costs the command about 0.5 s. A waiting job's row is made anew for each read, since what it waits for depends on other jobs.
