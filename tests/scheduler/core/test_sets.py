@@ -287,3 +287,15 @@ def test_after_a_restore_a_part_is_released_though_another_has_succeeded():
     assert states(site) == ["succeeded", "held"]
     site.do(commands.Release("2", "admin"))
     assert states(site) == ["succeeded", "queued"]
+
+
+def test_no_part_begins_again_until_a_cancelled_one_is_gone():
+    site = running(*[replace(ONE, restarts=1)] * 2)
+    site.do(commands.Cancel("1", "alice"))
+    site.report(1, "2", CRASH)
+    site.wait(600)
+    site.decide(Start("2", Placement((2,), WHOLE), Plan(), None))
+    site.ready("2", 2)
+    assert site.state.jobs["2"].state == "starting" and site.state.jobs["2"].latest.standby
+    site.report(0, "1", TOLD)
+    assert not site.state.jobs["2"].latest.standby

@@ -74,7 +74,10 @@ def _ends_its_set(job: Job, end: End, others: list[Job]) -> bool:
     spec = job.spec
     assert spec.part
     if end == "cancel":
-        return bool(spec.batch and parts.is_first(job)) or not any(map(_has_begun, others))
+        has_left = any(it.starts_with < job.starts_with for it in others)  # as it was cancelled
+        return bool(spec.batch and parts.is_first(job)) or not (
+            has_left or any(map(_has_begun, others))
+        )
     if spec.batch:
         return parts.is_first(job) or (end == "fail" and job.stop_cause != "time_limit")
     return end == "fail" and not spec.part.fail_apart
@@ -103,6 +106,8 @@ def _keep_together(state: State, own: list[Job]) -> None:
     elif away:
         _call_back(state, own, min(away, key=lambda job: job.stop_cause == "eviction"))
     elif all(_has_begun(job) or _is_ready(job) for job in own):
+        if any(job.is_placed and not _goes_on(job) for job in parts.unfinished(state, own[0])):
+            return  # none begins again beside what is left of a part that was cancelled
         if revoked := [job for job in own if job.latest.standby and is_revoked(state, job)]:
             tasks.withdraw(state, revoked[0], holds.REVOKED)
             return
