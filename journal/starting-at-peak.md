@@ -91,6 +91,20 @@ It was not built, since every killed leader would then cost an election of etcd'
 A submission costs each thread about 410 µs, against 390 in release 0.4 on the same machine (one run, side by side, with no agents). Its profile is flat: applying 15%, HTTP 16%,
 digests and checks 12%, the readers' index 5%, and the planner's views 6%.
 
+## Beside release 0.4
+
+`bench/run scale --servers 4000 --load 0.4 --parts acks`, side by side on a busy machine, twice. The fill differs by chance, and left 0.4 about 80 timed jobs and this release none.
+So the times favour this release, and only the memory can be compared.
+
+| | 0.4 | at first | 0.4 | with etcd's `GOGC` at 50, and a smaller planner |
+| --- | --- | --- | --- | --- |
+| `store_mib` | 168 | **231** | 169 | 145 |
+| `replica_mib` | 617 | **648** | 699 | 667 |
+| `ack_p99_ms` | 362 | 80 | 266 | 116 |
+| `acks_per_s`, of 1,200 | 1,196 | 1,197 | 1,193 | **1,132** |
+
+Applying a task's start takes 190 µs for each server, against 120 in 0.4, and its end 500 against 390. Cheaper indexing has since won back about 30 µs of those.
+
 ## What stands in the way
 
 - **Loading is one thread's work:** 5 to 6 s at full size, of which decoding is 1.2. The rest builds the indexes by `put_job` and `put_server`, at 16 and 13 µs a record.
@@ -98,4 +112,4 @@ digests and checks 12%, the readers' index 5%, and the planner's views 6%.
 - **A snapshot still encodes every record:** 1 s at full size, and as much again to compress and store. It falls due by the work done, so at rest it comes every few minutes.
   Layers of changed records would make it follow the change, but every checker of the store would have to know them.
 - **Every 5 s a digest compares all records by identity:** 55 ms at full size, or 1% of a core. Following `Changes` instead would leave a write that bypasses them to the slower check.
-- **The store holds more under a flood,** since snapshots then come every 5 s and etcd keeps its latest 5,000 writes in memory.
+- **Under a flood snapshots come every 5 s,** and each is of a state that is up to 5 s old. So the tail can then exceed 2 s.
