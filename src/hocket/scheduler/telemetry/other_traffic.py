@@ -34,7 +34,7 @@ class Inquiry:
     def __init__(self, question: int, asked: Iterable[int]) -> None:
         self.question = question
         self._awaited = set(asked)
-        self._has_answers = False
+        self._has_answers = not self._awaited  # with no collector, no server can have told of any
         self._by_server: dict[int, OtherTraffic] = {}
 
     @property
