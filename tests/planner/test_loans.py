@@ -1,8 +1,13 @@
 """Borrowers use what owners leave, and an owner's start evicts those that lose least."""
 
+from itertools import product
+from random import Random
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.mesh import mesh_of
 from hocket.model.plan import Placement
@@ -213,3 +218,54 @@ def test_the_network_has_room_for_owners_beside_the_borrowers_that_are_leaving(r
     assert site.evicted == ["lent"]
     loads = site.planner._network.loads
     assert loads.senders.max() == 2 <= loads.row.shape[1]
+
+
+@pytest.mark.parametrize("dear_rack", [0, 1])
+def test_an_owner_that_stops_jobs_for_its_quota_spares_borrowers(dear_rack):
+    site, first = Driver(one_spine(3, 4)), 4 * dear_rack
+    low = Request("low", 32, stoppable=True, save_limit_s=60.0)
+    running = JobView("low", low, Placed(Placement((8, 9, 10, 11), tuple(range(8))), 0.0))
+    site.tell(
+        quota_of("default", 32), running, lent("old", range(first, first + 4)), after_s=HOUR_S
+    )
+    site.tell(queued(Request("urgent", 32, HOUR_S, priority=1)))
+    assert [stop.job for stop in site.stops] == ["low"]
+    site.requeue(replace(low, ran_s=HOUR_S))
+    assert "urgent" in site.placements
+    assert site.evicted == []
+
+
+def test_an_owner_leaves_whole_a_rack_that_only_borrowers_use():
+    site = Driver(one_spine(2, 4))
+    site.adopt("neighbour", [4], None)
+    site.tell(lent("a", [0, 1, 2]))
+    site.tell(queued(Request("owner", 8)))
+    assert site.placements["owner"].servers[0] in (5, 6, 7)
+
+
+def test_the_evicted_lose_little_more_than_the_least_that_would_free_enough():
+    ample, evicted_s, least_s = Cluster.regular(4, 8, oversubscription=0.5), 0.0, 0.0
+    for seed in range(20):
+        site, draw, servers = Driver(ample), Random(seed), list(range(32))
+        draw.shuffle(servers)
+        sizes, costs_s = [1, 1, 2, 2, 4, 6, 8, 8], {}
+        for number, size in enumerate(sizes):
+            age_s = draw.uniform(0, 10 * HOUR_S)
+            site.tell(lent(f"b{number}", [servers.pop() for _ in range(size)], -age_s))
+            costs_s[f"b{number}"] = size * age_s
+        site.tell(queued(Request("owner", 8 * 12)))
+        evicted_s += sum(costs_s[name] for name in site.evicted)
+        least_s += min(
+            np.dot(chosen, list(costs_s.values()))
+            for chosen in product((0, 1), repeat=len(sizes))
+            if np.dot(chosen, sizes) >= 12
+        )
+    assert least_s <= evicted_s < 1.1 * least_s
+
+
+@pytest.mark.parametrize(("gbps", "first"), [(1.0, "wide"), (400.0, "narrow")])
+def test_a_borrower_that_would_waste_its_servers_is_passed(gbps, first):
+    site, narrow = Driver(one_spine(2, 4)), borrower("narrow", 32)
+    wide = replace(ring("wide", 8), borrow=True, declared=replace(loop(500), gbps=gbps))
+    site.tell(queued(wide), queued(narrow))
+    assert set(site.placements) == {first}

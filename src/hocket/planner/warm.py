@@ -77,9 +77,9 @@ def _lend() -> None:
 
 def _evict() -> None:
     planner = make_planner("hocket", Cluster.regular(2, 2))
-    for request in Request("borrower", 24, borrow=True), Request("owner", 24):
+    for day, request in enumerate((Request("borrower", 24, borrow=True), Request("owner", 24))):
         planner.tell(_waiting(request))
-        planner.decide(0.0)
+        planner.decide(day * 86_400.0)
 
 
 def _dodge() -> None:

@@ -37,6 +37,7 @@ def _listed(by_rack: Ints, rack_of: Ints, among: Flags, racks: int) -> tuple[Int
     servers, counts, found = np.empty(len(by_rack) + 1, np.int64), np.zeros(racks, np.int64), 0
     for server in by_rack:
         servers[found] = server
-        counts[rack_of[server]] += among[server]
         found += among[server]
+    for server in servers[:found]:
+        counts[rack_of[server]] += 1
     return servers[:found], counts

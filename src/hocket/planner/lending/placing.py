@@ -3,11 +3,13 @@
 A place costs what the borrower would lose there and what it would inflict on its neighbours' links.
 Idle servers make nothing, so a borrower accepts more of that the longer they have stood idle.
 Borrowers that can save start first: owners come and go, and those are the cheapest to evict.
+More of them wait than can run, so one that would waste its servers is passed by one that would not.
 journal/placing-borrowers.md has what each rule gains, and those that gained nothing.
 """
 
+import heapq
 import math
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,13 +27,17 @@ from hocket.planner.lending.by_rack import ByRack
 from hocket.planner.lending.clearing import Clearer
 from hocket.planner.lending.lender import Lender
 from hocket.planner.network.features import Features
-from hocket.planner.packing.window import Entry, Window
+from hocket.planner.packing.window import Entry, Window, key_of
+from hocket.planner.placement.drafts import Draft
 from hocket.planner.placement.placer import CANDIDATES, Candidate, Placer
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.slots import Slots
 from hocket.planner.tracking import Tracker
 
 PRICED = 12  # borrowers whose places are priced for one start
+WEIGHED = 48  # likewise, whose least loss is worked out
+HANDICAP = 0.03  # of its time: a borrower of half the size must lose so much less to go first
+SLIGHT = 0.005  # a loss that is no reason to look at other borrowers
 TOLERANCE = 0.05  # of its time: what a borrower accepts to lose and inflict, beyond its least
 SHARPNESS = 4.0  # one expected to need half its grace to save fails to once in 2**this times
 SLACK_S = 0.5  # a save that ends so near its limit was cut short
@@ -56,7 +62,10 @@ class PlacingLender(Lender):
         self._vacant_since_s = np.zeros(0)  # by server; infinite unless it is vacant
         self._has_saved: dict[str, bool] = {}  # by job, whether its last save was in time
         self.clearer = Clearer(slots, self.borrowers, self._open_to, self._risk, self._lost_on)
-        self._priced = self._told = 0
+        self._priced: dict[
+            Hashable, list[Draft]
+        ] = {}  # for one start; jobs that are alike share them
+        self._weighed = self._told = 0
         self._tried: tuple[object, float] = None, -math.inf  # where and when nobody could start
 
     def follow(self, view: JobView, leads: bool) -> None:
@@ -89,13 +98,13 @@ class PlacingLender(Lender):
             self.clearer.gather(self._allowed(self._slots.width, most_grace_s), now_s)
 
     def _lost_on(self, request: Request, offered: ByRack) -> float:
-        """In servers' worth of time, beyond the least that it could."""
+        """In servers' worth of time."""
         entry = Entry(request, self._slots.servers_for(request.accelerators))
         if entry.servers <= offered.counts.max():
             return 0.0
         shape = self.window.shape(entry)
         drafts = self._placer.drafts(shape, self._placer.holes(offered.counts), 2)
-        return drafts[0].lost - shape.sure_loss * entry.servers if drafts else math.inf
+        return drafts[0].lost if drafts else math.inf
 
     def _scenery(self) -> object:
         others = dict(self.limits), dict(self.lent_elsewhere), self._calendar.entries
@@ -103,44 +112,69 @@ class PlacingLender(Lender):
 
     def _rank(self, request: Request) -> tuple[float, ...]:
         priority, size, *rest = super()._rank(request)
-        size *= SAVER if request.save_limit_s else 1.0
-        return priority, request.name != self.clearer.for_job, size, *rest
+        handicap = -HANDICAP * math.log2(-size * (SAVER if request.save_limit_s else 1.0))
+        return priority, request.name != self.clearer.for_job, handicap, *rest
 
     def _start_one(self, jobs: list[Request], vacant: Flags, vacant_slots: Ints) -> Job | None:
-        self._priced = 0
+        """The one whose handicap and loss are least. Only the foremost so far is worked on."""
+        self._weighed, self._priced = 0, {}
         self.window.hold(jobs, self._now_s)
-        return super()._start_one(jobs, vacant, vacant_slots)
+        steps = [self._steps(request, vacant, vacant_slots) for request in jobs]
+        heap = [(self._rank(request)[:3], at) for at, request in enumerate(jobs)]  # sorted already
+        while heap:
+            _, at = heapq.heappop(heap)
+            if isinstance(step := next(steps[at], None), Job):
+                return step
+            if step is not None:
+                priority, is_other, handicap, *_ = self._rank(jobs[at])
+                heapq.heappush(heap, ((priority, is_other, handicap + max(0.0, step - SLIGHT)), at))
+        return None
 
-    def _try(self, request: Request, offered: ByRack) -> Job | None:
-        window, placer, servers = self.window, self._placer, self._slots.servers_for
+    def _steps(self, request: Request, vacant: Flags, vacant_slots: Ints) -> Iterator[float | Job]:
+        """Ever closer bounds on the share of its time that it would lose and inflict. It starts
+        if it is asked for more. One that cannot start yields no job.
+        """
+        window, placer, slots = self.window, self._placer, self._slots
         whole = window.get(request.name)
         assert whole
-        entry = window.up_to(whole, servers(request.accelerators))
+        if window.spans_racks(whole):
+            self._weighed += not window.is_weighed(whole)
+            if window.is_weighed(whole) or self._weighed <= WEIGHED:
+                yield window.fair(whole).sure_loss
+        is_open, is_small = self._open_to(request), request.accelerators < slots.width
+        if is_small and (job := self._join(request, vacant_slots * (is_open & ~vacant))):
+            yield job
+            return
+        if not (fitted := self._fitted(request, offered := ByRack(slots, vacant & is_open))):
+            return
+        entry = window.up_to(whole, slots.servers_for(fitted.accelerators))
         if entry.servers <= offered.counts.max():
             features, holes = window.features(entry), placer.holes(offered.counts)
-            return self._start_as(request, features, placer.within_a_rack(features, holes, offered))
-        self._priced += 1
-        if self._priced > PRICED:
-            return None
+            yield self._start_as(fitted, features, placer.within_a_rack(features, holes, offered))
+            return
+        if len(self._priced) >= PRICED:
+            return
         shape = window.shape(entry)
-        drafts = placer.drafts(shape, placer.holes(offered.counts), CANDIDATES)
-        if not drafts or not self._accepts(entry, offered, drafts[0].lost):
-            return None
-        candidate = placer.sortable(
-            shape, placer.best(shape, drafts, offered), offered.counts, offered
-        )
-        return self._start_as(request, shape.job, candidate)
+        if (
+            drafts := self._priced.get(key := (shape.job, shape.belief, key_of(offered.counts)))
+        ) is None:
+            drafts = placer.drafts(shape, placer.holes(offered.counts), CANDIDATES)
+            self._priced[key] = drafts
+        if drafts and self._accepts(entry, offered, drafts[0].lost):
+            yield drafts[0].lost / entry.servers
+            best = placer.best(shape, drafts, offered)
+            candidate = placer.sortable(shape, best, offered.counts, offered)
+            yield self._start_as(fitted, shape.job, candidate)
 
     def _accepts(self, entry: Entry, offered: ByRack, lost: float) -> bool:
         request, half = entry.request, entry.servers // 2
-        is_all_vacant = (
-            offered.counts.sum() == (self._open_to(request) & self._slots.usable()).sum()
-        )
-        if is_all_vacant or request.name == self.clearer.for_job:
-            return True
-        stood_s = self._now_s - np.partition(self._vacant_since_s, half)[half]
         excess = lost / entry.servers - self.window.fair(entry).sure_loss
-        return bool(excess <= TOLERANCE + stood_s / self.window.run_s(entry))
+        if excess <= TOLERANCE or request.name == self.clearer.for_job:
+            return True
+        stood_s = self._now_s - np.partition(self._vacant_since_s[offered.servers], half)[half]
+        may_use = np.count_nonzero(self._open_to(request) & self._slots.usable())
+        is_all_vacant = len(offered.servers) == may_use
+        return is_all_vacant or bool(excess <= TOLERANCE + stood_s / self.window.run_s(entry))
 
     def _start(self, request: Request, servers: list[int]) -> Job:
         features = self._estimator.features(request)

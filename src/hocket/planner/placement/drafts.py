@@ -1,7 +1,7 @@
 """Ways to cut a job into pieces, priced on the links of its racks and of its pods."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +29,11 @@ class Draft(NamedTuple):
     @property
     def cost(self) -> float:
         return self.lost + self.later + self.fear
+
+    def servers(self, offered: Sequence[list[int]]) -> list[int]:
+        """The first of each rack's."""
+        pieces = zip(self.racks.tolist(), self.pieces.tolist(), strict=True)
+        return [server for rack, taken in pieces for server in offered[rack][:taken]]
 
 
 class Prices(NamedTuple):

@@ -17,9 +17,11 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.planner.compiled import Floats, Ints, compiled
+from hocket.planner.lending.sparing import Spared
 from hocket.planner.network.senders import Network
+from hocket.planner.packing.selection import Selector
 from hocket.planner.placement.drafts import Draft
-from hocket.planner.placement.placer import Placer, Shape
+from hocket.planner.placement.placer import Shape
 from hocket.planner.planner import Job
 from hocket.planner.slots import whole_segments
 from hocket.planner.stops.occupants import Occupant
@@ -33,6 +35,7 @@ class Eviction(NamedTuple):
     draft: Draft
     servers: tuple[int, ...]  # that the job would have
     occupants: list[Occupant]
+    lent_s: float  # what evicting the borrowers on those servers costs
 
     @property
     def jobs(self) -> list[Job]:
@@ -43,12 +46,12 @@ class Eviction(NamedTuple):
         return sum(occupant.cost_s for occupant in self.occupants)
 
     def total_s(self, shape: Shape) -> float:
-        return self.draft.cost * shape.job.run_s + self.stops_s
+        return self.draft.cost * shape.job.run_s + self.stops_s + self.lent_s
 
 
 class Evictor:
-    def __init__(self, network: Network, placer: Placer) -> None:
-        self._network, self._placer = network, placer
+    def __init__(self, network: Network, selector: Selector) -> None:
+        self._network, self._placer, self._selector = network, selector.placer, selector
 
     @property
     def _rack_of(self) -> tuple[int, ...]:
@@ -111,20 +114,25 @@ class Evictor:
         for occupant in sorted(occupants, key=lambda each: -len(each.servers)):
             for server in occupant.servers:
                 offered[self._rack_of[server]].append(server)
-        counts = np.array([len(servers) for servers in offered])
-        if counts.sum() < shape.job.servers:
+        if sum(map(len, offered)) < shape.job.servers:
             return
         with self._network.without(job.request.name for each in occupants for job in each.jobs):
-            drafts = self._placer.drafts(shape, self._placer.holes(counts), 2)
-        for draft in drafts[:1]:
-            pieces = zip(draft.racks.tolist(), draft.pieces.tolist(), strict=True)
-            servers = tuple(server for rack, count in pieces for server in offered[rack][:count])
-            taken = set(servers)
-            needed = [each for each in occupants if not taken.isdisjoint(each.servers)]
-            if len(needed) == len(occupants):
-                yield Eviction(draft, servers, occupants)
-            else:
-                yield from self._evict(shape, idle, needed)
+            if (place := self._place(shape, offered)) is None:
+                return
+        taken = set(place.servers)
+        needed = [each for each in occupants if not taken.isdisjoint(each.servers)]
+        if len(needed) == len(occupants):
+            yield Eviction(place.draft, place.servers, occupants, place.cost_s)
+        else:
+            yield from self._evict(shape, idle, needed)
+
+    def _place(self, shape: Shape, offered: list[list[int]]) -> Spared | None:
+        if sparer := self._selector.sparer:
+            return sparer.draft(shape, offered, self._selector.window.now_s)
+        holes = self._placer.holes(np.array([len(servers) for servers in offered]))
+        if not (drafts := self._placer.drafts(shape, holes, 2)):
+            return None
+        return Spared(drafts[0], tuple(drafts[0].servers(offered)), 0.0)
 
     def _pod_by_pod(
         self, servers: int, idle: Sequence[list[int]], occupants: list[Occupant]

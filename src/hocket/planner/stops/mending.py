@@ -52,7 +52,7 @@ class Mender:
         self._selector, self._rooms, self._mover = selector, rooms, mover
         self._slots, self._window, self._placer = selector.slots, selector.window, selector.placer
         self._network, self._estimator = network, estimator
-        self._evictor = Evictor(network, self._placer)
+        self._evictor = Evictor(network, selector)
         self._promise: Promise | None = None  # as of the last start
         self._most_effort = 0  # in this call, for finding jobs to stop
         self._tried: tuple[object, float] = None, -math.inf  # where and when no takeover was found
