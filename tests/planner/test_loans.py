@@ -269,3 +269,11 @@ def test_a_borrower_that_would_waste_its_servers_is_passed(gbps, first):
     wide = replace(ring("wide", 8), borrow=True, declared=replace(loop(500), gbps=gbps))
     site.tell(queued(wide), queued(narrow))
     assert set(site.placements) == {first}
+
+
+def test_a_borrower_with_a_range_that_refuses_to_be_spread_starts_within_a_rack():
+    site = Driver(one_spine(2, 4))
+    site.adopt("a", [0, 1], None)
+    site.adopt("b", [4, 5], None)
+    site.tell(queued(replace(ring("c", 4), borrow=True, min_accelerators=8, size_step=8)))
+    assert sorted(site.placements["c"].servers) in ([2, 3], [6, 7])

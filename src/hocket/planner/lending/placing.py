@@ -131,8 +131,9 @@ class PlacingLender(Lender):
         return None
 
     def _steps(self, request: Request, vacant: Flags, vacant_slots: Ints) -> Iterator[float | Job]:
-        """Ever closer bounds on the share of its time that it would lose and inflict. It starts
-        if it is asked for more. One that cannot start yields no job.
+        """Ever closer bounds on the share of its time that it would lose and inflict.
+
+        The step after the last bound starts it, if it can start.
         """
         window, placer, slots = self.window, self._placer, self._slots
         whole = window.get(request.name)
@@ -147,24 +148,26 @@ class PlacingLender(Lender):
             return
         if not (fitted := self._fitted(request, offered := ByRack(slots, vacant & is_open))):
             return
-        entry = window.up_to(whole, slots.servers_for(fitted.accelerators))
-        if entry.servers <= offered.counts.max():
-            features, holes = window.features(entry), placer.holes(offered.counts)
-            yield self._start_as(fitted, features, placer.within_a_rack(features, holes, offered))
-            return
+        in_a_rack, most = int(offered.counts.max()), slots.servers_for(fitted.accelerators)
+        if (entry := window.up_to(whole, most)).servers > in_a_rack:
+            yield from self._spread(entry, offered)
+        if (entry := window.up_to(whole, in_a_rack)).servers <= in_a_rack:
+            features = window.features(entry)
+            candidate = placer.within_a_rack(features, placer.holes(offered.counts), offered)
+            yield self._start_as(entry.request, features, candidate)
+
+    def _spread(self, entry: Entry, offered: ByRack) -> Iterator[float | Job]:
+        """The last steps of one that no rack holds."""
         if len(self._priced) >= PRICED:
             return
-        shape = window.shape(entry)
-        if (
-            drafts := self._priced.get(key := (shape.job, shape.belief, key_of(offered.counts)))
-        ) is None:
-            drafts = placer.drafts(shape, placer.holes(offered.counts), CANDIDATES)
-            self._priced[key] = drafts
-        if drafts and self._accepts(entry, offered, drafts[0].lost):
+        placer, shape = self._placer, self.window.shape(entry)
+        if (key := (shape.job, shape.belief, key_of(offered.counts))) not in self._priced:
+            self._priced[key] = placer.drafts(shape, placer.holes(offered.counts), CANDIDATES)
+        if (drafts := self._priced[key]) and self._accepts(entry, offered, drafts[0].lost):
             yield drafts[0].lost / entry.servers
             best = placer.best(shape, drafts, offered)
             candidate = placer.sortable(shape, best, offered.counts, offered)
-            yield self._start_as(fitted, shape.job, candidate)
+            yield self._start_as(entry.request, shape.job, candidate)
 
     def _accepts(self, entry: Entry, offered: ByRack, lost: float) -> bool:
         request, half = entry.request, entry.servers // 2
