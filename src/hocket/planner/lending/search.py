@@ -23,8 +23,6 @@ from hocket.planner.slots import Slots
 
 AS_GOOD = 0.05  # of its time: a place that loses no more than this beyond the best
 WEIGHT = 2.0  # of what evictions cost, against the placer's guess at what later jobs would lose
-STEEP = 10.0  # times: what a loss beyond AS_GOOD counts
-HORIZON_S = 7200.0  # for which later jobs are taken to lose
 TIE = 0.01  # of the prices, in the draft that seeks the best place for the network
 MILD = 0.1  # likewise, once a borrower is spared
 ALONE = 2  # borrowers that are tried, of those that would free enough alone
@@ -98,13 +96,11 @@ class Search:
                 self._options += filter(None, [self._option(rows)])
         options, run_s = self._options, self._shape.job.run_s
         most = min((it.drafts[0].lost for it in options), default=0.0) + AS_GOOD * self._servers
-
-        def total_s(option: Option) -> float:
-            draft = option.drafts[0]
-            now = draft.lost + draft.fear + STEEP * max(0.0, draft.lost - most)
-            return now * run_s + draft.later * min(run_s, HORIZON_S) + WEIGHT * option.cost_s
-
-        return min(options, key=total_s, default=None)
+        return min(
+            (each for each in options if each.drafts[0].lost <= most),
+            key=lambda each: each.drafts[0].cost * run_s + WEIGHT * each.cost_s,
+            default=None,
+        )
 
     def _first_sets(self) -> Iterator[Ints]:
         costs_s, low_s = self._costs_s, self._low_s
