@@ -17,6 +17,7 @@ from tests.scheduler.core.driver import OK
 from tests.scheduler.generated import specs
 from tests.scheduler.generated.checks import Checks, check_commands
 from tests.scheduler.generated.site import GeneratedSite
+from tests.scheduler.simulation.waits import every_job
 
 OF_JOBS = c.Submit, c.Cancel, c.PutOnHold, c.Release, c.Update, c.Requeue, c.SwitchTiming
 OF_THEIR_FATES = c.Decided, c.Reported, c.Restored, c.Stored, c.Revoke
@@ -59,7 +60,7 @@ def test_no_job_is_stranded(seed, monkeypatch):
     for _ in range(500):
         site.now_s += 10
         site.sweeps = 0
-        for job in [job for job in state.jobs.values() if job.holds and not job.is_finished]:
+        for job in [job for job in every_job(state) if job.holds and not job.is_finished]:
             answer = site.do(c.Release(job.id, "admin"))
             if isinstance(answer, Problem) and re.search("cancel it|--accel", answer.message):
                 site.do(c.Cancel(job.id, "admin"))
