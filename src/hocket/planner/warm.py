@@ -37,9 +37,11 @@ def warm_up() -> None:
 
 
 def warm_up_the_stand_in() -> None:
-    planner = StandIn(Cluster.regular(1, 1))
-    planner.tell(_waiting(Request("first", 8)))
-    planner.decide(0.0)
+    """Any compiled loop that this left out would wait for all of `warm_up`'s."""
+    planner = StandIn(Cluster.regular(1, 3))
+    for request in Request("first", 8), Request("borrower", 16, borrow=True):
+        planner.tell(_waiting(request))
+        planner.decide(0.0)
 
 
 def _waiting(request: Request) -> JobView:

@@ -110,11 +110,15 @@ def test_no_job_waits_for_a_planner_that_has_to_compile(
     monkeypatch.setattr(planner_process, "HOST", "slow_host")
     site, planner = Driver(), PlannerProcess("hocket")
     job = site.submit(JobSpec(("train",)))
+    borrower = site.submit(JobSpec(("train",), 16, borrow=True))
 
     async def lead() -> None:
         try:
             async with leading(site, planner.play) as planning:
-                await until(lambda: site.state_of(job) == "starting")
+                await until(lambda: site.state_of(job) == site.state_of(borrower) == "starting")
+                site.submit(JobSpec(("train",), 24))
+                planning.changed(site.state.changes)
+                await until(lambda: site.state.jobs[borrower].stop_cause)
                 assert planning.plainly
                 (tmp_path / "compiled").touch()
                 await until(lambda: not planning.plainly)
