@@ -11,6 +11,7 @@ the faults are over it does not fall behind.
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 
 from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
@@ -92,10 +93,10 @@ class LatestStarts:
                 if is_near and other.spec.priority < job.spec.priority:
                     self._outranked_s[other.id] = state.ledger.uptime_s
 
-    def check(self, state: State, demoted: set[str], extended: str | None = None) -> None:
+    def check(self, state: State, demoted: set[str], extended: Sequence[str] = ()) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
-        if extended:
-            self._note_extension(state, state.job(extended))
+        for name in extended:
+            self._note_extension(state, state.job(name))
         for job in map(state.job, state.changes.ended):
             until_s = killed_s(job, job.latest.placed_uptime_s)
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))

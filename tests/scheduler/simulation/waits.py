@@ -59,7 +59,7 @@ class Waits:
         self._ends_a_restore = False  # whether the command is a release that would
         self._before: dict[str, str] = {}  # each job's state
         self.demoted: set[str] = set()  # jobs that the last command may have cost their promise
-        self.extended: str | None = None  # the running job that it gave a longer limit
+        self.extended: list[str] = []  # the running jobs that it gave a longer limit
 
     def copy(self) -> "Waits":
         shared = self._state, self._counts, *self._specs.values()
@@ -75,7 +75,7 @@ class Waits:
         self._may_be_cancelled.add(job)
 
     def before(self, command: Command | None) -> None:
-        self.demoted, self.extended = set(), None
+        self.demoted, self.extended = set(), []
         self._ends_a_restore = bool(held_by_a_restore(self._state, command))
         if isinstance(command, commands.Update | commands.Cancel) and command.job in self._specs:
             reached = self._reached(command.job)
@@ -146,12 +146,15 @@ class Waits:
     def _updated(self, update: commands.Update) -> None:
         change = update.change
         waiting = [job for job, state in self._before.items() if state in ("queued", "held")]
-        if self._before.get(update.job) in ("starting", "running") and not waiting:
+        named = self._before if self._specs[update.job].part else [update.job] * (not waiting)
+        running = [job for job in named if self._before.get(job) in ("starting", "running")]
+        for job in running:
             assert change.priority is change.name is None, "P9: a job was updated after its start"
-            old = self._specs[update.job]
-            self._specs[update.job] = replace(old, time_limit_s=change.time_limit_s)
+            old = self._specs[job]
+            self._specs[job] = replace(old, time_limit_s=change.time_limit_s)
             if (change.time_limit_s or 0) > (old.time_limit_s or math.inf):
-                self.extended = update.job
+                self.extended.append(job)
+        if running and not waiting:
             return
         assert waiting, "P9: a job was updated after its start"
         self._counts["updates"] += 1
