@@ -29,6 +29,7 @@ from hocket.agent.core.events import (
 )
 from hocket.agent.core.state import AgentState
 from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Peer, Pong, Status, TaskStatus
+from hocket.model.parts import Part
 from tests.agent.launches import launch
 
 ONE = TaskId("1", 1)
@@ -203,6 +204,13 @@ def test_a_burst_waits_until_one_of_its_first_three_does_well(doing_well: Event)
     assert not started(feed(state, TaskGone(first, Exit("exited", 1)), TaskLasted(first)))
     assert not started(feed(state, desired(2, *BURST[1:])))
     assert started(feed(state, TaskStarted(ONE), doing_well)) == ["3", "4", "5", "6", "7"]
+
+
+def test_the_parts_of_a_set_wait_for_no_trial() -> None:
+    state, plain = AgentState("boot", "here", 29_500, ramps_up=True), launch("0")
+    spec = replace(plain.spec, part=Part(0, 8))
+    parts = [replace(plain, job=str(n), spec=spec, slots=(n,)) for n in range(8)]
+    assert sum(isinstance(it, StartTask) for it in feed(state, desired(1, *parts))) == 8
 
 
 def test_after_three_failures_the_rest_are_handed_back_and_jobs_start_singly() -> None:

@@ -3,7 +3,8 @@
 A job that has been started cannot be run again elsewhere. So only three are started at first, and
 the others wait until one of those has succeeded or lasted a few seconds. If three in a row fail,
 the others are handed back unstarted, and jobs start one at a time until one does well. A job that
-spans servers never waits here, since its other tasks would not. No I/O and no clock.
+spans servers never waits here, since its other tasks would not, and nor does a part of a set.
+No I/O and no clock.
 """
 
 from hocket.agent.core.events import Event, TaskGone, TaskId, TaskLasted, TaskPutOff

@@ -395,14 +395,15 @@ class AgentState:
             if name in self._tasks:
                 continue
             ramp_up = self._ramp_ups[not launch.slots]
+            is_alone = len(launch.peers) == 1 and not launch.spec.part
             if launch.stop or self._is_shutting_down:
                 end = Exit("unstarted", detail=SHUTTING_DOWN * self._is_shutting_down)
                 self._tasks[name] = _Task(launch.places, launch.version, end)
-            elif ramp_up.hands_back and len(launch.peers) == 1:
+            elif ramp_up.hands_back and is_alone:
                 self._tasks[name] = _Task(launch.places, launch.version, HANDED_BACK)
                 yield self._audit(desired, [launch], HANDED_BACK.detail)
             elif not launch.standby and self._may_start(launch):
-                if len(launch.peers) == 1 and not ramp_up.admit(name):
+                if is_alone and not ramp_up.admit(name):
                     continue
                 self._tasks[name] = _Task(
                     launch.places,
