@@ -116,7 +116,7 @@ On an idle machine of 32 cores, with the commits in turn. Goodput is the mean ov
 | 36 sites with levers | 3db17cf8, then 4176bc8a | 95.94, 96.05 | **95.73, 96.01** |
 | 16 sites with pods and levers | the same | 98.74, 98.69 | 98.79, 98.76 |
 
-With levers the 36 sites are lower on both seeds. Most of that is on weeks of Theta's log, of which one lost 3.7 points and then 0.8. Twelve such sites had lost as much at 512f0ab1, before the queue changed. The cause is not known.
+With levers the 36 sites are lower on both seeds. Most of that is on weeks of Theta's log, of which one lost 3.7 points and then 0.8. Twelve such sites had lost as much at 512f0ab1, before the queue changed. [More runs](where-the-gpus-time-goes.md#two-older-questions) could not tell it from chance.
 
 Of 1,350 fresh seeds of the random stream at fff3357e, two failed: 847822549 and 611526589. Both are mended.
 At a104cafb, a decision that evicts among 100,000 servers took 43 ms at the 99th percentile, and 32 ms with pods.
