@@ -140,8 +140,10 @@ class Line(asyncio.Protocol):
     def _bear_with_it(self, is_scout: bool) -> None:
         network, name, now_s = self._host.network, self._host.name, self._host.loop.time()
         assert now_s < self._found_s + MOST_KEPT_S, "relays: one that is cut off hides a server"
-        for node in network.nodes if is_scout else ():
-            is_near = network.carries(name, node.name) and network.carries(node.name, name)
-            if is_near and node.alive and node.replica and node.replica.ready:
-                self._found_s = min(self._found_s, now_s)
-                self.tell_replica(messages.DoorFound())
+        near = (it for it in network.nodes if network.carries(name, it.name))
+        near = (it for it in near if network.carries(it.name, name) and it.alive and it.replica)
+        if not any(node.replica.ready for node in near):
+            self._found_s = math.inf  # it would be no better off elsewhere
+        elif is_scout:
+            self._found_s = min(self._found_s, now_s)
+            self.tell_replica(messages.DoorFound())

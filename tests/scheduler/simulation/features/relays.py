@@ -39,7 +39,8 @@ class Relays(Feature):
 
     def act(self):
         strike = self.random.choice([self._cut_off, self._pause, self._kill, *[self._storm] * 2])
-        self.stream.loop.call_later(self.random.uniform(1, 20), strike())
+        least_s = STALE_S if strike == self._storm and self.chance(0.7) else 1
+        self.stream.loop.call_later(self.random.uniform(least_s, 20), strike())
 
     def _cut_off(self):
         name, cuts = self.random.choice(self._network.relays).name, self._network.cuts
@@ -65,7 +66,7 @@ class Relays(Feature):
     def _storm(self):
         """A server loses its power with the replicas, and stays off for longer."""
         restarts = [self.stream._crash_replica(number) for number in range(REPLICAS)]
-        self.stream.loop.call_later(self.random.uniform(15, 25), self.stream._power_off())
+        self.stream.loop.call_later(self.random.uniform(22, 25), self.stream._power_off())
         return partial(list, (restart() for restart in restarts))
 
     def after(self, command, result):
