@@ -53,6 +53,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
 | [telemetry-in-the-relays](telemetry-in-the-relays.md) | Two relays or proxies keep each job's loops and use, and replicas poll for what has changed. |
 | [sets](sets.md) | Ordinary jobs start together by one decision, and wait in one queue at a time. |
+| [presence-by-relay](presence-by-relay.md) | Relays keep their agents through an outage and vouch for them, and one command reports for many servers. |
 | [when-a-server-has-room](when-a-server-has-room.md) | The promise is worked out again only for servers that have changed. |
 | [warm-planners](warm-planners.md) | A follower's planner is kept as a briefing would leave it, and an added server is a fact. |
 | [starting-at-peak](starting-at-peak.md) | Snapshots fall due by the time that the log takes to replay, and a briefing gets half of a busy thread. |

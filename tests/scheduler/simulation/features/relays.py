@@ -12,7 +12,7 @@ from hocket.scheduler.agents import roll_call
 from hocket.scheduler.core.state.commands import Attached, Detached, RollCalled, RollDue
 from tests.scheduler.simulation.features import Feature, start_in
 from tests.scheduler.simulation.nodes import REPLICAS
-from tests.scheduler.simulation.relays import Line, RelayNode
+from tests.scheduler.simulation.relays import MOST_KEPT_S, Line, RelayNode
 
 RELAYS = 2
 STALE_S = 12.0  # a late ping, a pause that a relay survives, and the time between two pings
@@ -40,7 +40,8 @@ class Relays(Feature):
     def act(self):
         strike = self.random.choice([self._cut_off, self._pause, self._kill, *[self._storm] * 2])
         least_s = STALE_S if strike == self._storm and self.chance(0.7) else 1
-        self.stream.loop.call_later(self.random.uniform(least_s, 20), strike())
+        lasts_s = self.random.uniform(least_s, 20) + MOST_KEPT_S * (strike == self._cut_off)
+        self.stream.loop.call_later(lasts_s, strike())
 
     def _cut_off(self):
         name, cuts = self.random.choice(self._network.relays).name, self._network.cuts
