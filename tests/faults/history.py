@@ -122,6 +122,18 @@ class History:
         """Likewise, unless they fail apart."""
         return [key] if key in self.orders and self.orders[key].fail_apart else self.parts(key)
 
+    def beside(self, key: str, attempt: int) -> list[tuple[str, str, int]]:
+        """The key, job and attempt of each other part of its set that was placed with this one."""
+        if len(parts := self.parts(key)) == 1 or key not in self.acknowledged:
+            return []
+        own_s, found = self.first_ordered_s.get((self.acknowledged[key].job, attempt)), []
+        for part in (it for it in parts if it != key):
+            job = self.acknowledged[part].job
+            ordered = [(at_s, n) for (it, n), at_s in self.first_ordered_s.items() if it == job]
+            gaps = [(abs(at_s - own_s), n) for at_s, n in ordered] if own_s else []
+            found.append((part, job, min(gaps, default=(0.0, attempt))[1]))
+        return found
+
     def end_of(self, key: str) -> Seen | None:
         views = (call.seen for call in self.calls_of[key] if call.seen)
         return next((seen for seen in views if seen.state in FINISHED), None)

@@ -41,6 +41,8 @@ APART = submitted(restarts=1, fail_apart=True)
 
 CASES: list[tuple[str, str, Sequence[Record | Verdict]]] = [
     ("P20", "", [submitted(), *FIRST]),
+    ("P20", "", [submitted(), *READY, ordered(1, 2.5, 2, True), *ran(0, 3, 5), *ran(1, 3, 5, 2)]),
+    ("P20", "job 2 of its set never did", [submitted(), *READY, *ran(0, 3, 5), *ran(1, 4, 5, 2)]),
     ("P20", "0 of the servers of job 2", [submitted(), READY[0], *ran(0, 3, 5), *ran(1, 4, 5)]),
     ("P20", "job 2 of its set never did", [submitted(), *READY, *ran(0, 3, 5)]),
     ("P20", "", [submitted(), *READY, *ran(0, 3, 5), LOSS]),

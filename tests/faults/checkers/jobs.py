@@ -123,21 +123,18 @@ def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
 
 
 def _followed_its_set(history: History, key: str, attempt: int) -> bool:
-    """It never began since no part did, or it ended since one whose fate it shares was lost."""
-    if len(parts := history.parts(key)) == 1 or key not in history.acknowledged:
+    """It never left standby, or it ended since a part whose fate it shares was lost."""
+    if not (others := history.beside(key, attempt)):
         return False
-    jobs, (from_s, to_s) = (
-        [history.acknowledged[it].job for it in parts],
-        _span_s(history, key, attempt),
-    )
-    if not any((job, attempt) in history.told_to_start for job in jobs):
-        servers = set[int]().union(*(history.ordered_to[job, attempt] for job in jobs))
-        size = history.orders[key].servers * len(parts)
+    own, (from_s, to_s) = (history.acknowledged[key].job, attempt), _span_s(history, key, attempt)
+    if own not in history.told_to_start:
+        servers = history.ordered_to[own].union(*(history.ordered_to[it[1:]] for it in others))
+        size = history.orders[key].servers * (len(others) + 1)
         return _could_go_unheard(history, size, servers, from_s, to_s)
     return history.orders[key].restarts > 0 and any(
-        history.struck(history.ordered_to[job, attempt], from_s, to_s, DESTROYING | CUTTING | FULL)
-        for part, job in zip(parts, jobs, strict=True)
-        if part != key and part in history.sharing_its_fate(key)
+        history.struck(history.ordered_to[job, its], from_s, to_s, DESTROYING | CUTTING | FULL)
+        for part, job, its in others
+        if part in history.sharing_its_fate(key)
     )
 
 

@@ -36,14 +36,11 @@ def _had_cause_to_end(history: History, order: Order, process: Process) -> bool:
     calls, end = history.calls_of[started.key], history.end_of(started.key)
     if any(call.verb == "cancel" for call in calls) or not end or end.state == "cancelled":
         return True
-    parts = history.sharing_its_fate(started.key)
-    gang = [each for part in parts for each in history.gang(part, started.attempt)]
-    jobs = (
-        history.acknowledged[it].job
-        for it in parts
-        if it != started.key and it in history.acknowledged
-    )
-    servers = set(started.servers).union(*(history.ordered_to[it, started.attempt] for it in jobs))
+    gang, servers = history.gang(started.key, started.attempt), set(started.servers)
+    for part, job, attempt in history.beside(started.key, started.attempt):
+        if part in history.sharing_its_fate(started.key):
+            gang += history.gang(part, attempt)
+            servers |= history.ordered_to[job, attempt]
     has_failed = any(each.exited and each.exited.code not in (0, WARNED) for each in gang)
     from_s, to_s = min(call.sent_s for call in calls), process.last_sign_s
     is_fenced = any(it.server in servers and it.at_s < to_s for it in history.fences)

@@ -12,53 +12,60 @@ def sets_start_whole(history: History) -> Iterator[str]:
     for key, made in history.acknowledged.items():
         if not (made.order and made.order.parts and history.parts(key)[0] == key):
             continue
-        processes = (it for part in history.parts(key) for it in history.processes_of[part])
-        attempts = grouped(processes, lambda process: process.started.attempt)
-        for attempt in sorted(attempts)[: 1 if made.order.fail_apart else None]:
-            first = min(attempts[attempt], key=lambda process: process.started.at_s)
-            for part in history.parts(key):
-                yield from _judge_start(history, made.order, first, part)
+        processes = [it for part in history.parts(key) for it in history.processes_of[part]]
+        processes.sort(key=lambda process: process.started.at_s)
+        judged: set[tuple[str, int]] = set()  # the attempts of earlier starts of the set
+        for first in processes[: 1 if made.order.fail_apart else None]:
+            if (first.started.job, first.started.attempt) not in judged:
+                for part in history.parts(key):
+                    yield from _judge_start(history, made.order, first, part, judged)
+                judged.add((first.started.job, first.started.attempt))
         if made.order.fail_apart:
             yield from _sound_restarts(history, key)
 
 
-def _judge_start(history: History, order: Order, first: Process, part: str) -> Iterator[str]:
-    """Of one part, when the first process of its set began."""
-    job, attempt, began_s = (
-        history.acknowledged[part].job,
-        first.started.attempt,
-        first.started.at_s,
+def _judge_start(
+    history: History, order: Order, first: Process, part: str, judged: set[tuple[str, int]]
+) -> Iterator[str]:
+    """Of one part, when the first process of its set began. Parts number their own attempts."""
+    job, began_s = history.acknowledged[part].job, first.started.at_s
+    by_s, done = (
+        began_s + history.setup.slack_s,
+        max((n for it, n in judged if it == job), default=0),
     )
-    by_s = began_s + history.setup.slack_s
-    earlier = [it for it in history.processes_of[part] if it.started.attempt < attempt]
-    if (
-        earlier
-        and (end := history.end_of(part))
-        and end.state == "succeeded"
-        and end.attempt < attempt
-    ):
+    if (end := history.end_of(part)) and end.state == "succeeded" and end.attempt == done:
         return
-    ready = {
+    later = {
+        n: _ordered_by(history, job, n, by_s) for it, n in history.first_ordered_s if it == job
+    }
+    attempt, ready = max(
+        ((n, servers) for n, servers in later.items() if n > done),
+        key=lambda each: (len(each[1]), each[0]),
+        default=(done + 1, set[int]()),
+    )
+    judged.add((job, attempt))
+    if len(ready) < order.servers:
+        yield f"{first} began when {len(ready)} of the servers of job {job} had their orders"
+    if any(
+        it.started.attempt < attempt and it.last_sign_s > by_s for it in history.processes_of[part]
+    ):
+        yield f"{first} began while an earlier attempt of job {job} still ran"
+    has_begun = len(history.gang(part, attempt)) == order.servers * order.processes
+    is_struck = history.struck(ready, began_s, math.inf, get_args(FaultKind))
+    was_unheard = (job, attempt) not in history.told_to_start and is_struck
+    was_ended = (job, attempt) in history.told_to_stop or _was_lost(history, ready, first)
+    if not (has_begun or was_unheard or was_ended):
+        yield f"{first} began, and job {job} of its set never did"
+
+
+def _ordered_by(history: History, job: str, attempt: int, by_s: float) -> set[int]:
+    return {
         server
         for server in history.ordered_to[job, attempt]
         for verdict in history.verdicts_on[server]
         if verdict.verdict == "accept" and verdict.at_s <= by_s
         if any((launch.job, launch.attempt) == (job, attempt) for launch in verdict.launches)
     }
-    if len(ready) < order.servers:
-        yield f"{first} began when {len(ready)} of the servers of job {job} had their orders"
-    if any(it.last_sign_s > by_s for it in earlier):
-        yield f"{first} began while an earlier attempt of job {job} still ran"
-    has_begun = len(history.gang(part, attempt)) == order.servers * order.processes
-    is_struck = history.struck(ready, began_s, math.inf, get_args(FaultKind))
-    was_unheard = (job, attempt) not in history.told_to_start and is_struck
-    if not (
-        has_begun
-        or was_unheard
-        or (job, attempt) in history.told_to_stop
-        or _was_lost(history, ready, first)
-    ):
-        yield f"{first} began, and job {job} of its set never did"
 
 
 def _was_lost(history: History, servers: set[int], first: Process) -> bool:

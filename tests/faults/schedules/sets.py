@@ -32,7 +32,7 @@ def unready_part(scene: Scene) -> None:
     job = scene.submit(replace(SHORT_SET, fail_apart=scene.draws.random() < 0.5), key)
     expect("an order to stand by", lambda: victims)
     _change_leader(scene)
-    if min(start.attempt for start in _all_after(scene, job, [0] * 3)) == 1:
+    if max(start.attempt for start in _all_after(scene, job, [0] * 3)) == 1:
         raise Missed("the set to be withdrawn")
 
 
@@ -44,8 +44,8 @@ def lost_part(scene: Scene, fail_apart: bool) -> None:
     scene.faults.cut_power([victim.server])
     scene.faults.fence(victim.server)
     _change_leader(scene)
-    sound = [fail_apart and part_of(job.key, n) != victim.key for n in range(3)]
-    _all_after(scene, job, [victim.attempt - is_sound for is_sound in sound])
+    ended = {it.key: it.attempt for it in starts if not fail_apart or it.key == victim.key}
+    _all_after(scene, job, [ended.get(part_of(job.key, n), 0) for n in range(3)])
     scene.cancel(job)
 
 
