@@ -31,7 +31,16 @@ Reports are thinned and not joined, because a joined one has a faster fastest bu
 
 ## What it gained
 
-On a quiet machine, `bench/run peak` gave 0.25 of a core at 100,000 servers, in one run.
+`bench/run peak`, cores of the busiest replica's thread:
+
+| | before | after |
+| --- | --- | --- |
+| 6,000 servers, 45 to 65 s after a cold start; this change by itself, alternately, on a busy machine | 0.13, 0.11, 0.11 | 0.10, 0.09, 0.10 |
+| a relay in those runs | 0.10, 0.08, 0.09 | 0.11, 0.10, 0.09 |
+| 100,000 servers, 20 to 35 s after a cold start, with the other work of this release; one quiet run | 0.61, by an earlier script | **0.25**, against a target of 0.2 |
+
+In the last, summaries took 3% of the thread's time, snapshots 19%, and indexes for readers 17%. A relay used 0.36 of a core, without TLS.
+Garbage collection took at most 27 ms in 20 s at 6,000 servers, and was left alone.
 
 `tests/scheduler/test_work_at_rest.py` counts the lines that three simulated replicas run at 16 and at 400 full servers. A further server with its jobs costs 0.13 lines a second, and the limit is 0.4.
 It does not see work inside one call to C, such as a difference of sets.
@@ -56,6 +65,8 @@ Relays were killed and started in turn under 17,000 jobs, while a client compare
 - **A job's share of holds stayed wrong** after a ramp, which had taught the filter a wide jitter. The share is now of the loops since the last news, and not since the last change.
 - **After a start, summaries took 9% of the thread,** and flows 9 s of the planner before its first decision. A replica now takes a tenth as many for 15 s, and a briefing has only 100 jobs' flows.
   Neither change was measured at full size.
+- **Nine running jobs were planned again after faults** in `bench/run scale`, where none should be. The cause was not traced, and two suspects were removed without a new run. A run's early reports
+  were 120 loops, of which a busy planner may skip too many, and are now 300. And a new planner was given the means of loops from before its time. The table of filters above is with 120.
 
 ## What stands in the way
 

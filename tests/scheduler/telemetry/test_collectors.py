@@ -191,7 +191,7 @@ def test_a_steady_job_that_jitters_is_told_ever_more_rarely_and_yet_its_figures_
     site.beat()
     told.reset_mock()
     site.loop(6, hold_ms=50.0)
-    assert told.call_count == 6
+    assert [call.args[2] for call in told.call_args_list] == [None] * 6
 
 
 def test_a_lasting_straggler_is_proposed_while_the_job_loops(monkeypatch):

@@ -12,7 +12,7 @@ planner would take them for the rule. See journal/telemetry-in-the-relays.md.
 from hocket.model.job import Report
 from hocket.scheduler.telemetry.parcels import LoopsKept, Totals
 
-EARLY_LOOPS = 120
+EARLY_LOOPS = 300  # as many as a planner remembers. A busy one skips some, and needs 96
 GROWTH = 0.25
 
 LEAST_SHIFT = 0.003  # of the loop; a profile allows for as much
