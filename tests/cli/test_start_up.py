@@ -21,7 +21,7 @@ def imported_by(line: str, tmp_path) -> set[str]:
     done = subprocess.run(
         command, env={"HOCKET_SITE": str(tmp_path)}, capture_output=True, text=True
     )
-    assert "--help" in line or "no site is here" in done.stderr
+    assert not done.returncode if "--help" in line else "no site is here" in done.stderr
     return set(done.stdout.splitlines()[-1].split())
 
 

@@ -79,3 +79,28 @@ def test_a_part_restarts_alone_on_its_sound_server_and_the_others_hear(tmp_path:
         Path("enough").touch()
         parts = client.wait(job, DEADLINE_S).parts
         assert [(it.state, it.attempt) for it in parts] == [("cancelled", 1), ("succeeded", 2)]
+
+
+def test_a_part_is_chosen_alone_by_a_filter_or_a_dependency(tmp_path: Path) -> None:
+    server = JobSpec(("sleep", "600"), 1, name="server", grace_s=0)
+    trainer = replace(server, name="trainer", command=("true",))
+    lab = Lab(lab_cluster(1, 1), tmp_path / "site", loopback=True, replicas=1)
+    with lab, lab.client() as client:
+        printed("hocket slurm-commands .")
+        job = client.submit_set([replace(trainer, hold=True), server]).job
+        whole, first = (
+            printed(f"hocket submit -n1 -d afterok:{job}{it} true") for it in ("", "+0")
+        )
+        for wrong in f"{job}+2", f"{whole}+1":  # each has the number of another job
+            assert f"no job {wrong}" in shell(f"hocket submit -n1 -d afterok:{wrong} true").stderr
+        assert printed(f"./squeue -h -j {job} -o %r").split() == ["JobHeldUser"] * 2
+        client.release(job)
+        printed(f"hocket wait --name trainer --timeout {DEADLINE_S}s")
+        assert client.wait(first, DEADLINE_S).state == "succeeded"
+        assert client.status(whole).state == "held"
+
+        for cancel in "hocket cancel", "./scancel":
+            job = client.submit_set([replace(server, name="unwanted"), server]).job
+            eventually(lambda job=job: {it.state for it in client.status(job).parts} == {"running"})
+            printed(f"{cancel} --name unwanted")
+            assert [it.cancelled for it in client.status(job).parts] == [True, False]

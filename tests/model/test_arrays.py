@@ -52,7 +52,8 @@ def test_dependencies_are_written_as_in_slurm() -> None:
         ("12", "use afterok:JOB"),
         ("afterok:1?afterok:2", "alternatives"),
         ("afterok", "followed by"),
-        ("afterok:1+5", "followed by"),
+        ("afterok:1+", "followed by"),
+        ("afterok:1_2+5", "followed by"),
         ("afterok:" + ":".join(map(str, range(257))), "256"),
     ],
 )

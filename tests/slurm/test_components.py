@@ -95,6 +95,7 @@ def test_all_components_run_again_when_the_job_is_requeued(client: Client) -> No
         ("sbatch -G1 --array=1-2 : -G1 --wrap true", "array"),
         ("sbatch -N1-2 --gpus-per-node=8 : -G1 --wrap true", "range"),
         ("sbatch -G16 : -G8 --wrap true", "24 accelerators"),
+        ("sbatch -G1 -d afterok:1+5 --wrap true", "cannot honour --dependency=afterok:1"),
         ("srun -G1 true : -G1 true", "heterogeneous"),
         ("srun --het-group=1 true", "heterogeneous"),
         ("salloc -G1 : -G1 true", "heterogeneous"),

@@ -1,6 +1,7 @@
 """The commands that wait for jobs or change them. They take jobs, arrays and elements."""
 
 import math
+import re
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -177,7 +178,7 @@ def _followers_first(client: Client, jobs: list[str]) -> list[str]:
         return jobs
     held = client.all_jobs(JobQuery("held", limit=JOBS_A_PAGE))  # the newest first
     places = {job.job: place for place, job in enumerate(held) if job.awaited}
-    return sorted(jobs, key=lambda job: places.get(job.partition("_")[0], float("inf")))
+    return sorted(jobs, key=lambda job: places.get(re.split("[_+]", job)[0], float("inf")))
 
 
 def _to_cancel(client: Client, query: JobQuery) -> list[str]:
@@ -191,7 +192,7 @@ def _to_cancel(client: Client, query: JobQuery) -> list[str]:
             if each.name != query.name and each.state not in FINISHED:
                 advice = "give the array or its elements by number"
                 raise HocketError(f"job {each.job} has another name than its array; {advice}")
-    return [job.job for job in jobs]
+    return [job.label for job in jobs]  # the number of a first part would name its whole set
 
 
 def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str]:
@@ -203,7 +204,7 @@ def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str
         caller = client.read_through_outage(routes.WHOAMI, Input(), deadline_s)
         query = replace(query, user=caller.name)
     found = sorted(client.all_jobs(query, deadline_s), key=lambda job: job.state not in FINISHED)
-    jobs = [job.job for job in found]
+    jobs = [job.label for job in found]
     if not (jobs or query.state):
         raise HocketError("no job matches, so none is known to have succeeded")
     if not jobs:

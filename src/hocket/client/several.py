@@ -11,6 +11,7 @@ from hocket.model import routes, words
 from hocket.model.api import JobSummary, StateFilter
 from hocket.model.errors import HocketError
 from hocket.model.job_control import MOST_CANCELLATIONS, Cancellations
+from hocket.model.parts import split_label
 
 MOST_NAMED = 20
 
@@ -22,10 +23,11 @@ def cancel_each(
 ) -> Iterator[JobSummary]:
     """As `for_each`, but many go in one request. One that is refused there is then sent alone.
 
-    The caller's own job or array goes last, since that ends the caller.
+    The caller's own job, array or set goes last, since that ends the caller.
     """
     own = os.environ.get("HOCKET_JOB", "")
-    jobs = sorted(jobs, key=lambda job: (job == own, job == own.partition("_")[0]))
+    last = [os.environ.get("HOCKET_SET") or own.partition("_")[0], own]
+    jobs = sorted(jobs, key=lambda job: [split_label(job)[0] == it for it in last])
     sent: dict[str, JobSummary | None] = {}
     places = itertools.count()
 

@@ -4,13 +4,14 @@ from functools import lru_cache
 from typing import Literal, NamedTuple, cast, get_args
 
 from hocket.model import patterns
+from hocket.model.parts import split_label
 
 MOST_DEPENDENCIES = 256
 SINGLETON = "singleton"  # the scheduler finds the jobs that it stands for
 
 After = Literal["afterok", "afternotok", "afterany"]
 
-_JOB = patterns.lazy(r"[0-9]{1,18}(?:_[0-9]{1,9})?")
+_JOB = patterns.lazy(r"[0-9]{1,18}(?:_[0-9]{1,9}|\+[0-9]{1,3})?")
 _VERBS: dict[After, str] = {"afterok": "succeed", "afternotok": "fail", "afterany": "end"}
 
 
@@ -30,6 +31,12 @@ class Dependency(NamedTuple):
 @lru_cache(256)
 def parse_dependencies(text: str) -> tuple[Dependency, ...]:
     """Reads Slurm's syntax, such as afterok:12:13,afterany:14. Raises `ValueError`."""
+    found = (Dependency(after, split_label(job)[0]) for after, job in as_written(text))
+    return tuple(dict.fromkeys(found))
+
+
+def as_written(text: str) -> tuple[Dependency, ...]:
+    """Likewise, but a part such as 12+1 keeps that name."""
     if "?" in text:
         raise ValueError("dependencies cannot be alternatives (?); a comma requires them all")
     found: dict[Dependency, None] = {}

@@ -23,7 +23,7 @@ from hocket.slurm.commands import SBATCH, overridden
 from hocket.slurm.early_checks import check_steps, needs_runtime
 from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.node_ranges import allocate_range
-from hocket.slurm.options import Options, is_on, number, time_limit_s
+from hocket.slurm.options import Options, cannot_honour, is_on, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
 from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
@@ -216,6 +216,8 @@ def allocation_fields(
     if segment := number(options, "segment"):
         fields["segment"] = segment
     if dependency := options.get("dependency"):
+        if "+" in dependency:  # which Hocket would take for a part of a set
+            raise cannot_honour(f"--dependency={dependency}", "it has no delay after a job")
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
     return fields, allocation._replace(tasks=allocation.tasks[:fewest_nodes])
 

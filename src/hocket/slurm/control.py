@@ -66,9 +66,10 @@ def _named(client: Client, words: Sequence[str]) -> list[str]:
 
 def _in_order(ids: Sequence[str], jobs: Sequence[JobSummary]) -> list[str]:
     """The newest that wait come first, so that none starts because another was cancelled."""
-    waiting = {it for job in jobs if job.state in PENDING for it in (job.job, array_id(job))}
-    placed = {it for job in jobs if job.state not in PENDING for it in (job.job, array_id(job))}
-    age = {it: -place for place, job in enumerate(jobs) for it in (job.job, array_id(job))}
+    named = [(it, job.state) for job in jobs for it in (job.job, job.label, array_id(job))]
+    waiting = {it for it, state in named if state in PENDING}
+    placed = {it for it, state in named if state not in PENDING}
+    age = {it: -place for place, (it, _) in enumerate(named)}
     return sorted(ids, key=lambda it: (it not in waiting, it in placed, age.get(it, 1)))
 
 
@@ -76,7 +77,7 @@ def _chosen(client: Client, options: Options, words: Sequence[str], only: StateF
     """Even an operator's filters choose only their own jobs, unless they name a user or a job."""
     scope = {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
     jobs = selected(client, options | scope, JobQuery("active"), ["user", "name"])
-    ids = [job.job for job in jobs]
+    ids = [job.label for job in jobs]  # the number of a first part would name its whole set
     chosen, arrays = set(ids), {array_id(job) for job in jobs if array_id(job) != job.job}
     whole = {
         array  # which then takes one request

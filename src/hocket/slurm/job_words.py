@@ -101,7 +101,7 @@ def reason(job: JobSummary) -> str:
         return _WAITS[job.waits_for]
     if state(job) == "FAILED" and not job.exit_code:  # as when it hung
         return "None"
-    if job.state != "held":
+    if job.state != "held" and not (job.part and job.state == "queued"):  # for a held part
         return _REASONS.get(state(job), "None")
     if job.holds:
         return "JobHeldUser" if job.holds == ("user",) else "JobHeldAdmin"

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hocket.model import api, hostlist
 from hocket.model.arrays import split_id
-from hocket.scheduler.core.state import calendar, elements
+from hocket.scheduler.core.state import calendar, elements, parts
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import summaries
@@ -25,7 +25,8 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     servers = job.placement.servers if with_nodes and job.state not in api.PENDING else ()
     names = [state.servers[number].address or state.server_name(number) for number in servers]
     whole = _whole(state, job)
-    is_in_line = job.state == "queued" or (job.is_ready and not (whole.holds or whole.awaits))
+    is_free = whole is job or not (whole.holds or whole.awaits)
+    is_in_line = is_free and (job.state == "queued" or job.is_ready)
     is_open = job.state in api.PENDING and not job.keeps_until_s
     sizes = job.sizes(state.ledger.cluster) if is_open else ()
     return replace(
@@ -49,7 +50,9 @@ def holds_of(state: State, job: Job) -> tuple[api.Hold, ...]:
 
 
 def _whole(state: State, job: Job) -> Job:
-    """The array of a held element, or else the job itself."""
+    """The array of a held element, a held part that a queued one waits for, or else the job."""
+    if job.starts_with and job.state == "queued":
+        return next((it for it in parts.of(state, job) if it.holds or it.awaits), job)
     return state.jobs.get(split_id(job.id)[0], job) if job.state == "held" else job
 
 

@@ -1,14 +1,12 @@
 """A set as one thing: all its parts, what its number stands for, and why it waits."""
 
-import re
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 
 from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import FINISHED, PENDING, JobDetail, JobSummary
-from hocket.model.dependencies import parse_dependencies
+from hocket.model.dependencies import as_written, parse_dependencies
 from hocket.model.planning import Explanation, Waiting
 from hocket.scheduler.core.state import parts
 from hocket.scheduler.core.state.commands import Refused
@@ -19,11 +17,18 @@ from hocket.scheduler.replica import Replica
 
 async def parts_of(replica: Replica, job: Job) -> list[Job]:
     """In order. A restore may have forgotten some. Empty unless the job is a part."""
-    found = []
-    for name in job.spec.part.jobs(job.id) if job.spec.part else ():
-        with suppress(Refused):
-            found.append(replica.state.jobs.get(name) or await recall.find(replica.history, name))
-    return found
+    names = job.spec.part.jobs(job.id) if job.spec.part else ()
+    return [found for name in names if (found := await _if_known(replica, name))]
+
+
+async def _if_known(replica: Replica, name: str) -> Job | None:
+    """It raises if the history is out of reach, or a set could pass for some of its parts."""
+    try:
+        return replica.state.jobs.get(name) or await recall.find(replica.history, name)
+    except Refused as refusal:
+        if refusal.problem.code != "not_found":
+            raise
+    return None
 
 
 def named(replica: Replica, name: str, job: Job) -> list[Job]:
@@ -40,12 +45,12 @@ async def on_whole_sets(replica: Replica, dependency: str) -> str:
     """
     await replica.read()
     terms = [dependency]
-    for one in parse_dependencies(dependency):
-        if one.after == "afternotok" or not re.fullmatch("[0-9]+", one.job):
-            continue
-        with suppress(Refused):  # the state machine says what is wrong
-            job = replica.state.jobs.get(one.job) or await recall.find(replica.history, one.job)
-            if job.spec.part and parts.is_first(job) and not job.spec.batch:
+    for one in as_written(dependency):
+        if "+" in one.job:  # the state machine takes its number, and would not see a wrong label
+            await recall.find(replica.history, one.job)
+        elif one.after != "afternotok" and one.job.isdecimal():
+            job = await _if_known(replica, one.job)  # if not, the state machine says so
+            if job and job.spec.part and parts.is_first(job) and not job.spec.batch:
                 terms.append(":".join([one.after, *job.spec.part.jobs(job.id)[1:]]))
     try:
         parse_dependencies(whole := ",".join(terms))

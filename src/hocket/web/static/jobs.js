@@ -119,13 +119,14 @@ export function elements(job) {
 
 // The question names the job, since the rows may have moved just before the click.
 export function cancelButton(job) {
+  const label = format.label(job); // the number of a first part would name its whole set
   const cancel = async () => {
     const what = job.array ? "every element of array" : "job";
-    if (!confirm(`Cancel ${what} ${job.job}${job.name && ` (${job.name})`} of ${job.user}?`)) return;
-    await post(`jobs/${job.job}/cancel`).catch(({ code, message }) =>
-      alert(`Job ${job.job} ${UNSURE.includes(code) ? "may not be" : "was not"} cancelled: ${message}.`));
+    if (!confirm(`Cancel ${what} ${label}${job.name && ` (${job.name})`} of ${job.user}?`)) return;
+    await post(`jobs/${label}/cancel`).catch(({ code, message }) =>
+      alert(`Job ${label} ${UNSURE.includes(code) ? "may not be" : "was not"} cancelled: ${message}.`));
     dispatchEvent(new Event("changed"));
   };
   return job.finished_s === null && !job.cancelled
-    && h("button.cancel", { onclick: cancel, "aria-label": `Cancel job ${job.job}` }, "Cancel");
+    && h("button.cancel", { onclick: cancel, "aria-label": `Cancel job ${label}` }, "Cancel");
 }

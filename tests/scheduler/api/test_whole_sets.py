@@ -1,0 +1,26 @@
+"""A set is never taken for fewer parts than it has."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from hocket.scheduler.api import sets
+from hocket.scheduler.core.state.commands import Refused
+from tests.scheduler.core.test_sets import ONE, running
+
+
+@pytest.mark.parametrize("stored", ["1", "2"])
+def test_a_part_whose_history_is_out_of_reach_is_not_left_out(stored, monkeypatch):
+    async def out_of_reach(*_):
+        raise Refused("unavailable", "no replica has that part of the history")
+
+    monkeypatch.setattr(sets.recall, "find", out_of_reach)
+    state = running(ONE, ONE).state
+    job = state.jobs.pop(stored)
+    replica = SimpleNamespace(state=state, history=None, read=lambda: asyncio.sleep(0))
+    with pytest.raises(Refused, match="no replica"):
+        if stored == "1":
+            asyncio.run(sets.on_whole_sets(replica, "afterok:1"))
+        else:
+            asyncio.run(sets.parts_of(replica, job))
