@@ -91,6 +91,20 @@ def test_a_job_that_can_start_before_the_window_is_not_delayed_past_it(site: Sit
     assert started_h(site, wide) == 1
 
 
+@pytest.mark.parametrize("which", [{"pool": "other"}, {"servers": "server3"}])
+def test_an_entry_of_another_pool_puts_off_no_latest_start(which: dict[str, str]) -> None:
+    pools = [Pool("default", 8, 400.0), Pool("other", 8, 400.0)]
+    site = Site(Cluster.regular(1, 4).with_pools(pools, (0, 0, 1, 1)))
+    site.has_true_clock = True
+    site.elect()
+    site.do(commands.SetMaxDelay(0))
+    submit(site, 1, 1, grace_s=0)
+    wide = submit(site, 2, 2, grace_s=0)
+    reserve(site, "tuesday", 3 + 1 / 60, 1, maintenance=True, **which)
+    site.settle()
+    assert site.state.jobs[wide].standing.latest_start_s == START_S + HOUR_S
+
+
 @pytest.mark.parametrize("is_extended", [False, True])
 def test_an_operator_puts_off_a_latest_start_and_the_job_is_told(
     site: Site, is_extended: bool

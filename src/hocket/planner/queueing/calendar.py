@@ -89,7 +89,8 @@ class Calendar:
     def phases(self, request: Request, now_s: float) -> Iterator[Phase]:
         """From the present one on."""
         lead_s = self.lead_s(request)
-        closings_s = [it.start_s - lead_s - ahead for it in self.entries for ahead in it.clocks_s]
+        here = (it for it in self.entries if it.servers != "")  # another pool's have none
+        closings_s = [it.start_s - lead_s - ahead for it in here for ahead in it.clocks_s]
         turns_s = sorted({at_s for at_s in self._turns_s(request) if at_s > now_s})
         for since_s, until_s in pairwise([now_s, *turns_s, math.inf]):
             closes_s = min((at_s for at_s in closings_s if at_s > since_s), default=math.inf)
