@@ -21,6 +21,7 @@ from bench.tiny import add_tiny
 from hocket.cli.output import print_table
 from hocket.model.calendar_api import NewReservation
 from hocket.model.job import LEAVING_SLACK_S, Request
+from hocket.model.parts import Part
 from hocket.model.usage import FairShare
 from hocket.planner.planner import TICK_S
 from hocket.scheduler.core.calendar import changes, upkeep
@@ -50,8 +51,8 @@ class Operated(Scheduler):
         self._enter_s = {"calendar": workload.from_s, "drain": last_call_s, None: math.inf}[way]
         self._drain_s = workload.to_s - DRAIN_AHEAD_S if way == "drain" else math.inf
 
-    def submit(self, request: Request) -> None:
-        super().submit(replace(request, has_restarts=self._restarts))
+    def submit(self, request: Request, part: Part | None = None) -> None:
+        super().submit(replace(request, has_restarts=self._restarts), part)
         job = self._job(request.name)
         spec = replace(job.spec, time_limit_s=request.time_limit_s, grace_s=request.grace_s)
         spec = replace(spec, save_limit_s=request.save_limit_s)

@@ -37,6 +37,7 @@ from hocket.scheduler.replication import log
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.store.client import Absent
 from tests.scheduler.queueing.test_hostile_streams import forget_standings, let_any_job_start
+from tests.scheduler.simulation.charges import Charges
 from tests.scheduler.simulation.moves import KINDS, simulate_moves
 from tests.scheduler.simulation.nodes import START_S, Node
 from tests.scheduler.simulation.world import (
@@ -355,6 +356,8 @@ def test_a_planted_bug_is_caught(
     plant: Callable[[pytest.MonkeyPatch], None], promise: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     plant(monkeypatch)
+    # Each of these may also spoil a charge, but it is the promise's own check that must notice.
+    monkeypatch.setattr(Charges, "after", lambda *_: None)
     with pytest.raises(AssertionError, match=promise):
         for seed in range(200):
             simulate(seed)

@@ -73,7 +73,6 @@ FACTS_A_ROUND = 2_000
 MOST_FACTS_AHEAD = 20_000
 SHORTEST_SLICE = 250  # records in one turn of the event loop
 LONGEST_SLICE = 5_000  # between slices the leader appends to the log, and so stays one
-A_VIEW_S = 10e-6
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
 FAILURES_BORNE = 3  # within `BEST_FIT_S`; after these, jobs are placed by best-fit for that long
 
@@ -274,7 +273,7 @@ class Planning:
                 rested_s = self._thread_s()
                 await asyncio.sleep(0)
                 leading = self._leadership.leading
-                earned = int((self._thread_s() - rested_s) / A_VIEW_S) if leading else 0
+                earned = int((self._thread_s() - rested_s) / timeouts.A_VIEW_S) if leading else 0
                 steps = min(max(earned, SHORTEST_SLICE), LONGEST_SLICE)
             if size >= FACTS_A_ROUND and (
                 size >= MOST_FACTS_AHEAD or not (leading and playing) or playing.done()

@@ -37,8 +37,6 @@ UNREADABLE = 0  # stands for the digest of a state that cannot be read back
 HURRY = 4  # times the usual pace, for a digest that is late
 MOST_STEPS_A_TURN = 50  # of the event loop
 
-FAR_TOO_LONG_S = 3 * timeouts.REPLAY_S  # a tail, for which a snapshot must wait no longer
-
 Pace = Literal[
     "even",  # however long the loop's turns are, by taking more steps in each
     "timely",  # likewise, and faster once the next digest is due
@@ -219,7 +217,7 @@ class Comparison:
                 rested_s = now_s()
                 await asyncio.sleep(timeouts.DIGEST_STEP_EVERY_S)
                 earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S
-                if pace == "spare" and follower.tail.replay_s < FAR_TOO_LONG_S:
+                if pace == "spare" and follower.tail.replay_s < timeouts.FAR_TOO_LONG_S:
                     steps = HURRY if earned < 2 else 1
                 else:
                     is_late = pace != "even" and self._due

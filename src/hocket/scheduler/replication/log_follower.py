@@ -40,7 +40,7 @@ EARLY_ENTRIES = 32
 MEAN_ENTRY_BYTES = 16 * 1024
 BURST_BYTES = 32_000_000
 SIDE_EFFECT_BYTES = 100  # so that a short log that takes long to apply is cut by a snapshot too
-READ_BYTES_A_S = 50_000_000  # from the store, which a replay must do and a live replica need not
+READ_BYTES_A_SECOND = 50_000_000  # from the store, as only a replay must
 BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps it from catching up
 
 
@@ -211,7 +211,7 @@ class LogFollower:
         size_bytes = len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
         used_s = self._thread_s() - began_s
         self.advanced_s += used_s  # the leader takes as long over it, and says nothing meanwhile
-        replay_s = used_s + size_bytes / READ_BYTES_A_S
+        replay_s = used_s + size_bytes / READ_BYTES_A_SECOND
         self.applied = Tail(self.applied.size_bytes + size_bytes, self.applied.replay_s + replay_s)
         self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - len(data))
         self._changed(changes)
