@@ -37,6 +37,8 @@ FIRST = [*READY, *ran(0, 3, 5, code=143), *ran(1, 3, 5, code=143)]
 AGAIN = [*(ordered(part, 6.0, 2, True) for part in (0, 1)), *ran(0, 7, 9, 2), *ran(1, 7, 9, 2)]
 LOSS, FOLLOWED = Fault("power cut", 4.0, 6.0, (1,)), "part 1+1 of its set failed"
 CRASH = [submitted(), *READY, *ran(0, 3, 5, code=143), *ran(1, 3, 4, code=1), ENDING]
+STOP = AuditedLaunch("2", 1, 0, None, True, standby=True)
+WITHDRAWN = [*READY, Verdict(1, 2.5, "accept", "boot", 1, 1, (STOP,))]
 APART = submitted(restarts=1, fail_apart=True)
 
 CASES: list[tuple[str, str, Sequence[Record | Verdict]]] = [
@@ -49,6 +51,8 @@ CASES: list[tuple[str, str, Sequence[Record | Verdict]]] = [
     ("P20", "", [submitted(restarts=1), *FIRST, LOSS, *AGAIN]),
     ("P20", "0 of the servers of job 1", [submitted(restarts=1), *FIRST, LOSS, *ran(1, 7, 9, 2)]),
     ("P20", "of job 1 still ran", [submitted(), *READY, *ran(0, 3, 8), *ran(1, 3, 5), *AGAIN]),
+    ("P20", "", [submitted(), *WITHDRAWN, *AGAIN]),
+    ("P20", "0 of the servers of job 2", [submitted(), *WITHDRAWN, *ran(0, 7, 9, 2)]),
     ("P20", "", [APART, *FIRST, LOSS, *ran(1, 7, 9, 2)]),
     ("P20", "job 1 ran again", [APART, *FIRST, LOSS, *AGAIN]),
     ("P2", "job 1, attempt 2, ran", [submitted(), *FIRST, LOSS, *AGAIN]),

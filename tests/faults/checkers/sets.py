@@ -39,7 +39,7 @@ def _judge_start(
         n: _ordered_by(history, job, n, by_s) for it, n in history.first_ordered_s if it == job
     }
     attempt, ready = max(
-        ((n, servers) for n, servers in later.items() if n > done),
+        (it for it in later.items() if it[0] > done and _may_belong(history, job, it[0], first)),
         key=lambda each: (len(each[1]), each[0]),
         default=(done + 1, set[int]()),
     )
@@ -56,6 +56,21 @@ def _judge_start(
     was_ended = (job, attempt) in history.told_to_stop or _was_lost(history, ready, first)
     if not (has_begun or was_unheard or was_ended):
         yield f"{first} began, and job {job} of its set never did"
+
+
+def _may_belong(history: History, job: str, attempt: int, first: Process) -> bool:
+    """To the same start of the set. One that was called off before that was placed does not."""
+    own = first.started.job, first.started.attempt
+    if job == own[0]:
+        return attempt == own[1]
+    placed_s = history.first_ordered_s.get(own, first.started.at_s) - history.setup.slack_s
+    return not any(
+        (launch.job, launch.attempt, launch.stop) == (job, attempt, True)
+        for server in history.ordered_to[job, attempt]
+        for verdict in history.verdicts_on[server]
+        if verdict.at_s < placed_s
+        for launch in verdict.launches
+    )
 
 
 def _ordered_by(history: History, job: str, attempt: int, by_s: float) -> set[int]:
