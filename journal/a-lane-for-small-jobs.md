@@ -22,6 +22,9 @@ Hocket filled that by shrinking large jobs, and stopped small ones for room.
 By itself the lane costs 0.09 ± 0.10. **We aimed for 7 and 0 of 64, and missed both.** The last two rows were cut short, showed no clear gain, and were not committed.
 In the worst run that we looked into, large jobs filled the site exactly while small ones waited.
 
+Those rows came from a scratch harness. `bench/run packing --workloads SITES --levers --seeds 2` itself, at 2ba86410, gave 92.90, with **3 of 64 runs that break the guard, the worst by 1.36 times**.
+The queue was not tuned in between, and 0.4 was not run this way, so we do not know whether the harness or chance makes the difference, in the guard or in goodput.
+
 ## Two mistakes
 
 - **Counting a shrunk job as small** widened the lane, which helped here. But on 12 weeks of Theta's log, which have no small jobs, it cost 0.34 point. We first blamed
