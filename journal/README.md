@@ -51,6 +51,7 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [a-hundred-real-shims](a-hundred-real-shims.md) | A stopped job's shims keep to their neighbours as they leave. |
 | [porters](porters.md) | TLS is ended in processes beside the replica. |
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
+| [time-at-peak](time-at-peak.md) | Where the time goes at 100,000 servers, beside its limits, and how 100,000 real agents fit on one machine. |
 | [telemetry-in-the-relays](telemetry-in-the-relays.md) | Two relays or proxies keep each job's loops and use, and replicas poll for what has changed. |
 | [sets](sets.md) | Ordinary jobs start together by one decision, and wait in one queue at a time. |
 | [presence-by-relay](presence-by-relay.md) | Relays keep their agents through an outage and vouch for them, and one command reports for many servers. |

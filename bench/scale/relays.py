@@ -46,14 +46,14 @@ async def relays(rig: Rig, replicas: Replicas) -> dict[str, float]:
 
 async def inflict(replicas: Replicas, operator: Users, when: Timetable) -> dict[str, float]:
     """Returns the cores that the busiest of this machine's nodes used, before any fault."""
-    await _until(when.steady_s)
+    await until(when.steady_s)
     figures = await _cores(replicas, "full", when.jobs_s)
     figures |= await _cores(replicas, "full_and_busy", when.leader_s - AIM_S)
     replicas.note_memory()
     view = (await operator.call(routes.CLUSTER)).result
-    await _until(when.leader_s)
+    await until(when.leader_s)
     kill(replicas.processes([n for n in replicas.nodes if view.replicas[n].leader], store=True))
-    await _until(when.relay_s)
+    await until(when.relay_s)
     if 0 in replicas.relays:
         replicas.relays[0].kill()
     return figures
@@ -62,7 +62,7 @@ async def inflict(replicas: Replicas, operator: Users, when: Timetable) -> dict[
 async def _cores(replicas: Replicas, name: str, until_s: float) -> dict[str, float]:
     kinds = {"replica": replicas.nodes.values(), "relay": replicas.relays.values()}
     began_s, before_s = time.time(), {it: _cpu_s(it) for nodes in kinds.values() for it in nodes}
-    await _until(until_s)
+    await until(until_s)
     cores = {it: (_cpu_s(it) - cpu_s) / (time.time() - began_s) for it, cpu_s in before_s.items()}
     say(", ".join(f"{node.name} uses {used:.3f} cores" for node, used in cores.items()))
     return {
@@ -74,7 +74,7 @@ async def _cores(replicas: Replicas, name: str, until_s: float) -> dict[str, flo
 
 async def observe(rig: Rig, when: Timetable) -> dict[str, float]:
     observer = rig.observer
-    await _until(when.jobs_s)
+    await until(when.jobs_s)
     view = await rig.view()
     load = asyncio.create_task(
         rig.paced(
@@ -84,12 +84,12 @@ async def observe(rig: Rig, when: Timetable) -> dict[str, float]:
         )
     )
     lasting = set(observer.running)
-    await _until(when.leader_s)
+    await until(when.leader_s)
     await observer.until(
         lambda: len(observer.under_epoch_above(view.epoch)) == rig.servers, PATIENCE_S
     )
     converged_s = max(observer.under_epoch_above(view.epoch).values()) - when.leader_s
-    await _until(when.relay_s)
+    await until(when.relay_s)
     async with asyncio.timeout(PATIENCE_S):
         while any(relay.agents for relay in (await rig.view()).relays[:1]):  # noqa: ASYNC110
             await asyncio.sleep(0.2)
@@ -119,5 +119,5 @@ def _cpu_s(node: Node) -> float:
     return sum(node.process.cpu_times()[:2])
 
 
-async def _until(at_s: float) -> None:
+async def until(at_s: float) -> None:
     await asyncio.sleep(max(0.0, at_s - time.time()))

@@ -22,7 +22,7 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
-from bench.scale import relays
+from bench.scale import relays, storms
 from bench.scale.records import FLUSH_S
 from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
@@ -76,7 +76,7 @@ async def _users(options: argparse.Namespace, folder: Path, reaper: Reaper) -> o
     figures = await rig.fill()
     say(f"it begins with {figures}")
     await rig.users.submit(USERS[-1], replace(rig.traffic.job(1)[1], name=MARK))
-    figures |= await relays.observe(rig, await _timetable(rig.users, options.load))
+    figures |= await options.part.observe(rig, await _timetable(rig.users, options.load))
     say(json.dumps(figures))
     return figures | {"violations": await violations(rig)}
 
@@ -104,7 +104,7 @@ async def _nodes(options: argparse.Namespace, site: Site, folder: Path, reaper: 
     ]
     nodes, users = Replicas(site, own[0], folder, reaper, own[1], options.policy), Users(site)
     nodes.start()
-    costs = await relays.inflict(nodes, users, await _timetable(users, options.load))
+    costs = await options.part.inflict(nodes, users, await _timetable(users, options.load))
     return costs | {f"{name}_mib": mib for name, mib in nodes.peak_mib.items()}
 
 
@@ -169,6 +169,14 @@ def main() -> None:
     parser.add_argument("--job-size", type=int, help="fill it with jobs of so many accelerators")
     parser.add_argument("--seed", type=int, default=0, help="the same on every machine")
     parser.add_argument("--load", type=float, default=1.0, help="times the usual waits")
+    parser.add_argument(
+        "--storms",
+        dest="part",
+        action="store_const",
+        const=storms,
+        default=relays,
+        help="kill every replica, twice, in place of that part",
+    )
     parser.add_argument("--keep", type=Path, help="a new folder, for the site and the logs")
     options = parser.parse_args()
     if len(options.hosts) <= _relay_machines(options).stop:
