@@ -25,7 +25,7 @@ from hocket.scheduler.core.attempts import (
     tasks,
     transitions,
 )
-from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.servers import launches, presence
 from hocket.scheduler.core.state import commands, leaving
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
@@ -336,7 +336,7 @@ def send_only_outgoing_pins(patch: pytest.MonkeyPatch) -> None:
     def own_part(plan: Plan, server: int) -> Plan:
         return Plan(plan.turns, tuple(pin for pin in plan.pins if pin.source == server))
 
-    patch.setattr(presence, "own_part", own_part)
+    patch.setattr(launches, "own_part", own_part)
 
 
 @pytest.mark.parametrize(
