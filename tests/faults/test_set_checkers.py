@@ -35,10 +35,16 @@ def ended(part: int, reason: str = "", state: Any = "failed") -> Call:
 READY = [ordered(part, 2.0, standby=True) for part in (0, 1)]
 FIRST = [*READY, *ran(0, 3, 5, code=143), *ran(1, 3, 5, code=143)]
 AGAIN = [*(ordered(part, 6.0, 2, True) for part in (0, 1)), *ran(0, 7, 9, 2), *ran(1, 7, 9, 2)]
+THIRD = [*ran(0, 11, 12, 3), *ran(1, 11, 12, 3)]
 LOSS, FOLLOWED = Fault("power cut", 4.0, 6.0, (1,)), "part 1+1 of its set failed"
 CRASH = [submitted(), *READY, *ran(0, 3, 5, code=143), *ran(1, 3, 4, code=1), ENDING]
 STOP = AuditedLaunch("2", 1, 0, None, True, standby=True)
 WITHDRAWN = [*READY, Verdict(1, 2.5, "accept", "boot", 1, 1, (STOP,))]
+DROPPED = [*READY, Verdict(1, 2.5, "accept", "boot", 1, 1, ())]  # as the log withdraws one
+PAUSE, NO_LEADER = Fault("pause", 20.0, 21.0, (1,)), Fault("kill", 2.2, 6.0, replicas=(0,))
+BEHIND = [*READY, *ran(0, 3, 5), ordered(1, 6.0, 2, True), *ran(1, 7, 9, 2)]
+EARLY_LOSS = Fault("power cut", 1.2, 1.5, (1,))
+OUTLASTING = [*READY, *ran(0, 3, 8), *ran(1, 3, 5, code=1), *ran(1, 7, 9, 2)]
 APART = submitted(restarts=1, fail_apart=True)
 
 CASES: list[tuple[str, str, Sequence[Record | Verdict]]] = [
@@ -53,6 +59,14 @@ CASES: list[tuple[str, str, Sequence[Record | Verdict]]] = [
     ("P20", "of job 1 still ran", [submitted(), *READY, *ran(0, 3, 8), *ran(1, 3, 5), *AGAIN]),
     ("P20", "", [submitted(), *WITHDRAWN, *AGAIN]),
     ("P20", "0 of the servers of job 2", [submitted(), *WITHDRAWN, *ran(0, 7, 9, 2)]),
+    ("P20", "", [submitted(), *DROPPED, *AGAIN]),
+    ("P20", "0 of the servers of job 2", [submitted(), *DROPPED, *ran(0, 7, 9, 2), PAUSE]),
+    ("P20", "job 2 of its set never did", [APART, *BEHIND, PAUSE]),
+    ("P20", "of job 1 still ran", [submitted(), *OUTLASTING, ended(0, state="succeeded")]),
+    ("P2", "", [submitted(), *DROPPED, NO_LEADER, *AGAIN]),
+    ("P2", "job 2, attempt 2, ran", [submitted(fail_apart=True), *BEHIND, NO_LEADER]),
+    ("P2", "job 1, attempt 3, ran", [submitted(restarts=1), EARLY_LOSS, *FIRST, *AGAIN, *THIRD]),
+    ("P2", "", [submitted(restarts=1), LOSS, *FIRST, *AGAIN, *THIRD]),
     ("P20", "", [APART, *FIRST, LOSS, *ran(1, 7, 9, 2)]),
     ("P20", "job 1 ran again", [APART, *FIRST, LOSS, *AGAIN]),
     ("P2", "job 1, attempt 2, ran", [submitted(), *FIRST, LOSS, *AGAIN]),

@@ -123,19 +123,30 @@ def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
 
 
 def _followed_its_set(history: History, key: str, attempt: int) -> bool:
-    """It never left standby, or it ended since a part whose fate it shares was lost."""
+    """No part left standby, or it ended since a part whose fate it shares was lost."""
     if not (others := history.beside(key, attempt)):
         return False
     own, (from_s, to_s) = (history.acknowledged[key].job, attempt), _span_s(history, key, attempt)
-    if own not in history.told_to_start:
+    if own not in history.told_to_start and not _began_without(history, key, attempt):
         servers = history.ordered_to[own].union(*(history.ordered_to[it[1:]] for it in others))
         size = history.orders[key].servers * (len(others) + 1)
         return _could_go_unheard(history, size, servers, from_s, to_s)
     return history.orders[key].restarts > 0 and any(
-        history.struck(history.ordered_to[job, its], from_s, to_s, DESTROYING | CUTTING | FULL)
+        history.struck(history.ordered_to[job, its], since_s, to_s, DESTROYING | CUTTING | FULL)
         for part, job, its in others
         if part in history.sharing_its_fate(key)
+        if (since_s := history.first_ordered_s.get((job, its)))
     )
+
+
+def _began_without(history: History, key: str, attempt: int) -> bool:
+    """Whether a process of its set began between the orders for this attempt and for the next."""
+    job, ordered_s = history.acknowledged[key].job, history.first_ordered_s
+    from_s = ordered_s.get((job, attempt), math.inf)
+    later_s = (at_s for (it, n), at_s in ordered_s.items() if it == job and n > attempt)
+    to_s = min(later_s, default=math.inf) - history.setup.slack_s
+    processes = (it for part in history.parts(key) for it in history.processes_of[part])
+    return any(from_s < it.started.at_s < to_s for it in processes)
 
 
 def _was_evicted(history: History, key: str, job: str, attempt: int) -> bool:

@@ -1,6 +1,5 @@
 """P20: no set starts in part. P2 judges whether a part ran twice, as it does for any job."""
 
-import math
 from collections.abc import Iterator
 from typing import get_args
 
@@ -34,6 +33,7 @@ def _judge_start(
         max((n for it, n in judged if it == job), default=0),
     )
     if (end := history.end_of(part)) and end.state == "succeeded" and end.attempt == done:
+        yield from _judge_earlier(history, first, part, done + 1)
         return
     later = {
         n: _ordered_by(history, job, n, by_s) for it, n in history.first_ordered_s if it == job
@@ -46,16 +46,20 @@ def _judge_start(
     judged.add((job, attempt))
     if len(ready) < order.servers:
         yield f"{first} began when {len(ready)} of the servers of job {job} had their orders"
-    if any(
-        it.started.attempt < attempt and it.last_sign_s > by_s for it in history.processes_of[part]
-    ):
-        yield f"{first} began while an earlier attempt of job {job} still ran"
+    yield from _judge_earlier(history, first, part, attempt)
     has_begun = len(history.gang(part, attempt)) == order.servers * order.processes
-    is_struck = history.struck(ready, began_s, math.inf, get_args(FaultKind))
+    is_struck = history.struck(ready, began_s, history.over_s(part, attempt), get_args(FaultKind))
     was_unheard = (job, attempt) not in history.told_to_start and is_struck
     was_ended = (job, attempt) in history.told_to_stop or _was_lost(history, ready, first)
     if not (has_begun or was_unheard or was_ended):
         yield f"{first} began, and job {job} of its set never did"
+
+
+def _judge_earlier(history: History, first: Process, part: str, attempt: int) -> Iterator[str]:
+    job, by_s = history.acknowledged[part].job, first.started.at_s + history.setup.slack_s
+    earlier = (it for it in history.processes_of[part] if it.started.attempt < attempt)
+    if any(it.last_sign_s > by_s for it in earlier):
+        yield f"{first} began while an earlier attempt of job {job} still ran"
 
 
 def _may_belong(history: History, job: str, attempt: int, first: Process) -> bool:
@@ -64,13 +68,16 @@ def _may_belong(history: History, job: str, attempt: int, first: Process) -> boo
     if job == own[0]:
         return attempt == own[1]
     placed_s = history.first_ordered_s.get(own, first.started.at_s) - history.setup.slack_s
-    return not any(
-        (launch.job, launch.attempt, launch.stop) == (job, attempt, True)
-        for server in history.ordered_to[job, attempt]
-        for verdict in history.verdicts_on[server]
-        if verdict.at_s < placed_s
-        for launch in verdict.launches
-    )
+    for server in history.ordered_to[job, attempt]:
+        is_wanted = [
+            any((it.job, it.attempt, it.stop) == (job, attempt, False) for it in verdict.launches)
+            for verdict in sorted(history.verdicts_on[server], key=lambda verdict: verdict.at_s)
+            if verdict.verdict == "accept" and verdict.position is not None
+            if verdict.at_s < placed_s
+        ]
+        if any(is_wanted) and not is_wanted[-1]:  # a withdrawn launch is just left out
+            return False
+    return True
 
 
 def _ordered_by(history: History, job: str, attempt: int, by_s: float) -> set[int]:
