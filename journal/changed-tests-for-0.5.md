@@ -118,7 +118,7 @@ Five of its checks had nothing to judge in so short a run.
 
 ## A fourth reading
 
-This reader had written none of these changes. Each looseness was first shown by a history that passed and should not. **The three mends need a reader in their turn.**
+This reader had written none of these changes. Each looseness was first shown by a history that passed and should not. [Another reader](checking-relays-and-readers.md#a-second-reading-of-changed-tests) found the three mends stricter.
 
 | change | verdict | now |
 | --- | --- | --- |

@@ -79,7 +79,7 @@ The server was then shut down while its relays were off, so the end was lost. An
 The server was fenced before any agent was heard again, so the task paid until its silence. The check demands the task's whole life, as it did of 0.4, and stays so.
 
 **The job on the rebooted server was the check's error.** It was placed 4.4 s after the power went, before any silence could be found, and 1.1 s after it came back, before the new agent had called. The check allowed 1 s.
-It now also allows a placement within 7 s of a power cut, if the server's audit file shows no accepted order between its return and that placement. All 207 planted violations are still caught. **This change needs a second reader.**
+It now also allows a placement within 7 s of a power cut, if the server's audit file shows no accepted order between its return and that placement. All 207 planted violations are still caught. [A second reader](checking-relays-and-readers.md#a-second-reading-of-changed-tests) kept it.
 The product could tell from the age of the new boot that such a launch never began. That was not built: P2 would then rest on a clock, for a scene that needs a reboot of under 6 s.
 
 **The stop beside a shutdown was mended only later,** by the last idea below, and the check is unchanged. Both cases had a trainer whose first save raises. A peer's shutdown forced the end, that save raised, and the trainer was killed, as documented.
