@@ -185,6 +185,12 @@ def test_a_job_that_saves_keeps_its_servers_only_to_leave_one_of_them(site, is_d
     assert site.state.jobs[job].room == (1, 0) * is_drained
 
 
+def test_no_room_names_a_server_twice(site):
+    end(site, job := looping(site, RESTARTS), CRASH)
+    site.decide(RoomKept(job, (2, 2), is_mended=True))
+    assert not site.state.jobs[job].room
+
+
 def test_kept_servers_expire_whatever_the_planner_does(site):
     end(site, job := looping(site, RESTARTS), CRASH)
     site.wait(rooms.KEEP_S - 1)

@@ -9,6 +9,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.planning import RoomKept
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import rooms
 from hocket.scheduler.core.state import commands
@@ -367,6 +368,30 @@ def test_one_that_took_another_s_server_keeps_it_through_its_next_crash(stands_i
     site.do(commands.Cancel(site.job, "admin"))
     site.run(5)
     assert sorted(states(site)[:2]) == ["cancelled", "running"]
+
+
+def test_no_exchange_gives_it_a_server_that_its_room_names_already():
+    site = Breaking(Cluster.regular(1, 3))
+    spec = replace(TRAINING, time_limit_s=HOUR_S)
+    gang, small = (site.submit(replace(spec, accelerators=n), LONG) for n in (16, 8))
+    site.run(60)
+    (own, lost), (shared,) = (site.state.jobs[job].placement.servers for job in (gang, small))
+    site.job = gang
+    site.kill(lost)
+    site.run(5)
+    site.job = small
+    site._say(shared, looped=True)
+    site._say(shared, exit=Exit("exited", 1, rank=0))
+    site.do(commands.Decided(site.state.ledger.generation, RoomKept(gang, (own, shared), True)))
+    site.silence(shared)
+    site.elect()
+    site.run(5)
+    assert site.servers == (own,)
+    assert sorted(site.state.jobs[gang].room) == sorted((own, shared))
+    site.hear(shared)
+    site.do(commands.Cancel(small, "admin"))
+    site.run(5)
+    assert site.state.jobs[gang].state == "running"
 
 
 @pytest.mark.parametrize("barred_by", ["exclude", "pool"])

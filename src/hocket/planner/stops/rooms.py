@@ -282,7 +282,11 @@ class Rooms:
                 self._exchange(other, {server: replaced.pop() for server in sorted(taken)})
 
     def _exchange(self, name: str, instead: dict[int, int]) -> None:
-        """Keeps rooms apart. One is given up if the log or its segments would not allow that."""
+        """Keeps rooms apart. One is given up if the log or its segments would not allow that.
+
+        A server that it had ceded marks a rank already, so the taken one stays, as a vacancy.
+        """
+        instead = {old: s for old, s in instead.items() if s not in self.servers_of(name)}
         job, slots, new = self.kept[name].request, self._slots, instead.values()
         is_near = all(slots.rack_of[old] == slots.rack_of[s] for old, s in instead.items())
         if (

@@ -80,7 +80,8 @@ def note_decision(state: State, job: Job, room: RoomKept) -> None:
         return
     if room.is_mended and not job.keeps_until_s:  # the planner is about to hear that it expired
         return
-    if places.objection(state, job, Placement(room.servers, ()), "names"):
+    has_repeats = len(set(room.servers)) < len(room.servers)
+    if has_repeats or places.objection(state, job, Placement(room.servers, ()), "names"):
         state.put_job(_without_room(job), giving_way(state, job))
     elif room.is_mended:
         state.put_job(replace(job, room=room.servers))
