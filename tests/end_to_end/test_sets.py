@@ -98,6 +98,7 @@ def test_a_part_is_chosen_alone_by_a_filter_or_a_dependency(tmp_path: Path) -> N
         printed(f"hocket wait --name trainer --timeout {DEADLINE_S}s")
         assert client.wait(first, DEADLINE_S).state == "succeeded"
         assert client.status(whole).state == "held"
+        assert "other parts of its set are cancelled" in printed(f"hocket cancel {job}")
 
         for cancel in "hocket cancel", "./scancel":
             job = client.submit_set([replace(server, name="unwanted"), server]).job

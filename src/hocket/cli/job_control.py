@@ -17,7 +17,7 @@ from hocket.cli.output import AsJson, after_a_change, note, print_json, tell_of
 from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.client.several import cancel_each, for_each
-from hocket.model import routes
+from hocket.model import routes, words
 from hocket.model.api import FINISHED, Done, Input, JobQuery, JobSummary, StateFilter
 from hocket.model.errors import HocketError
 
@@ -84,7 +84,7 @@ def cancel(
                 if as_json:
                     print_json(answer)
                 else:
-                    click.echo(_after_cancelling(answer, state))
+                    click.echo(_after_cancelling(answer, state, answer.job in chosen))
 
 
 def hold(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -212,15 +212,20 @@ def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str
     return jobs
 
 
-def _after_cancelling(job: JobSummary, state: StateFilter | None) -> str:
+def _after_cancelling(job: JobSummary, state: StateFilter | None, by_number: bool) -> str:
     if job.state == "cancelled":
         return f"Job {job.job} is cancelled."
     if job.cancelled:
         return f"Job {job.job} is cancelled, and its processes are being stopped."
     if job.array and state:
         return f"The elements of array {job.job} that were {state} are cancelled."
+    if by_number and job.part and not (job.part.index or state):
+        others = "Any other parts of its set are cancelled."
+        return f"Job {job.label} {words.in_state(job.state)}. {others}"
     if job.state in FINISHED:
         return f"Job {job.job} had already {job.state}."
     if "restore" in job.holds and state in ("pending", "held"):
         return f"Job {job.job} began after the backup that was restored, so it was not cancelled."
+    if job.part and (job.holds or job.awaited):
+        return f"Job {job.label} is of a set that is held, so it was not cancelled."
     return f"Job {job.job} is {job.state}, so it was not cancelled."

@@ -187,6 +187,13 @@ def test_a_waiting_set_is_cancelled_whole():
     assert states(site) == ["cancelled"] * 2
 
 
+@pytest.mark.parametrize("only", ["queued", "held", "pending"])
+def test_a_set_with_a_held_part_is_not_cancelled_as_queued(only):
+    (site := Driver()).do(submission(replace(ONE, hold=True), ONE))
+    site.do(commands.Cancel("2", "alice", only))
+    assert states(site) == (["held", "queued"] if only == "queued" else ["cancelled"] * 2)
+
+
 def test_a_hold_on_any_part_keeps_the_set_and_costs_it_its_promise():
     (site := Driver()).do(submission(ONE, ONE))
     site.decide(Standing("1", None, site.now_s, site.now_s + 60))

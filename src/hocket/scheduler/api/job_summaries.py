@@ -51,8 +51,8 @@ def holds_of(state: State, job: Job) -> tuple[api.Hold, ...]:
 
 def _whole(state: State, job: Job) -> Job:
     """The array of a held element, a held part that a queued one waits for, or else the job."""
-    if job.starts_with and job.state == "queued":
-        return next((it for it in parts.of(state, job) if it.holds or it.awaits), job)
+    if held := parts.held_up_by(state, job):
+        return held
     return state.jobs.get(split_id(job.id)[0], job) if job.state == "held" else job
 
 

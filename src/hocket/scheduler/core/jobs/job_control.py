@@ -15,7 +15,7 @@ from hocket.scheduler.core.jobs import (
     arrays,
     pacing,
 )
-from hocket.scheduler.core.state import commands, credentials, elements
+from hocket.scheduler.core.state import commands, credentials, elements, parts
 from hocket.scheduler.core.state.array_index import unmade_state
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -29,7 +29,7 @@ def cancel(state: State, command: commands.Cancel, spared: Container[str] = ()) 
         return None
     if job.array:
         _cancel_array(state, job, states, command.by, spared)
-    elif job.state in states and job.id not in spared:
+    elif (parts.held_up_by(state, job) or job).state in states and job.id not in spared:
         lifecycle.cancel(state, elements.find(state, job.id), f"{command.by} cancelled it")
     return Done(f"What was {command.only} of job {job.id} is cancelled.") if command.only else None
 

@@ -16,6 +16,12 @@ def unfinished(state: State, job: Job) -> list[Job]:
     return [each for each in of(state, job) if not each.is_finished]
 
 
+def held_up_by(state: State, job: Job) -> Job | None:
+    """A held part without which this queued one cannot start."""
+    own = of(state, job) if job.starts_with and job.state == "queued" else ()
+    return next((each for each in own if each.holds or each.awaits), None)
+
+
 def placed(state: State, job: Job, node_rank: int) -> tuple[PlacedPart, ...]:
     """For the launch of this task."""
     most_peers = None if job.spec.batch and is_first(job) and node_rank == 0 else 1
