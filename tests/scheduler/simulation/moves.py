@@ -55,6 +55,7 @@ class Moves(Referee):
         for task in (task for server in truth.servers if server.problem for task in server.tasks):
             if not truth.row_of(task).started:  # such a gang is given up after 15 s
                 self._checks.excuse((task.job, task.attempt))
+                self._checks.suspect((task.job, task.attempt))  # or fails first, for lack of a rank
         if isinstance(command, commands.LinkFound):  # like a failed check, it excuses a failure
             for job in truth.placed():
                 if {command.cable.lower} < {peer.rack for peer in job.latest.peers}:
