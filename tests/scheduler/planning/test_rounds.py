@@ -7,7 +7,7 @@ import pytest
 
 from hocket.model.job import Report
 from hocket.model.messages import Measurement
-from hocket.model.planning import JobMeasured, Start
+from hocket.model.planning import FlowsMeasured, JobMeasured, Start
 from hocket.scheduler.planning import driver
 from hocket.scheduler.planning.driver import CALLS_A_ROUND
 from hocket.scheduler.planning.planner_host import PlannerHost
@@ -84,3 +84,27 @@ def test_a_backlog_of_measurements_holds_up_no_start(monkeypatch):
             )
         site.wait(1.5 * PLANNER_TICK_S)
         assert heard == [(10, True)] * 4 + [(8, True)]
+
+
+def test_a_backlog_of_flows_is_told_before_any_loops(monkeypatch):
+    """Without its flows, a job's profile is learned afresh, and its rivals are unknown."""
+    with closing(LimitedWorld(seed=0)) as world:
+        site, heard = Site(world), []
+        node = site.nodes[site.state.ledger.leader]
+        planning = node.replica.planning
+
+        async def play(round_):
+            heard.extend(type(it) for it in round_.facts if type(it) in told)
+            return node._planner.play(round_)
+
+        site.submit("key", 1)
+        site.wait(10.0)
+        (job,) = node.replica.state.placed()
+        backlog, told = [[FlowsMeasured(job.id, ())]] * 3, [FlowsMeasured] * 3 + [JobMeasured]
+        monkeypatch.setattr(driver, "MEASURED_A_ROUND", 1)
+        monkeypatch.setattr(planning, "_exchange", play)
+        monkeypatch.setattr(planning._flows, "take_news", lambda: backlog.pop() if backlog else [])
+        report = Report(10, 250.0, 8.0, 150.0, 150.0, 5e9)
+        planning.measured(job, Measurement(job.id, 1, job.version, report, 0), None)
+        site.wait(1.5 * PLANNER_TICK_S)
+        assert heard == told

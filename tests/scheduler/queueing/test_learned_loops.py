@@ -13,10 +13,10 @@ from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 
 
-def loop_steadily(site: Site, random: Random, seconds: int) -> None:
+def loop_steadily(site: Site, random: Random, seconds: int, sd_ms: float = 5) -> None:
     for _ in range(seconds // 10):
         for job in site.state.placed():
-            computes_ms = [random.gauss(300, 5) for _ in range(20)]
+            computes_ms = [random.gauss(300, sd_ms) for _ in range(20)]
             bursts_ms = [200 + abs(random.gauss(0, 2)) for _ in computes_ms]
             compute_ms, burst_ms, turns = fmean(computes_ms), fmean(bursts_ms), job.plan.turns
             hold_ms = max(0.0, turns.period_ms - compute_ms - burst_ms) if turns else 0.0
@@ -40,6 +40,36 @@ def test_a_change_of_leader_replans_no_steady_job(seed: int) -> None:
     assert isinstance(why, Running) and why.profile_source == "measured"
     loop_steadily(site, random, 120)
     assert [site.state.jobs[job].plan for job in jobs] == plans
+
+
+@pytest.mark.parametrize("error", [0.0, 0.011, -0.011])
+def test_a_declared_loop_that_is_nearly_right_is_left_to_no_later_leader(error: float) -> None:
+    """The slower of two servers sets the pace, so even a true declaration is about 1% short."""
+    site, random = Site(Cluster.regular(1, 40)), Random(0)
+    declared = Profile(500 * (1 - error), 0.4 / (1 - error), 400.0)
+    for _ in range(20):
+        site.submit(JobSpec(("train",), 16, pattern="ring", declared=declared), Conduct(DAY_S))
+    site.settle()
+    loop_steadily(site, random, 60, sd_ms=8)
+    versions = [job.version for job in site.state.placed()]
+    assert [job.profile == declared for job in site.state.placed()] == [not error] * 20
+    for _ in range(3):
+        site.elect()
+        site.settle()
+        loop_steadily(site, random, 60, sd_ms=8)
+    assert [job.version for job in site.state.placed()] == versions
+
+
+def test_a_new_leader_lets_a_slight_error_in_a_declared_loop_stand() -> None:
+    site, declared = Site(Cluster.regular(1, 2)), Profile(496.0, 200 / 496, 400.0)
+    job = site.submit(JobSpec(("train",), 16, pattern="ring", declared=declared), Conduct(DAY_S))
+    site.settle()
+    site.elect()
+    site.settle()
+    for _ in range(8):
+        site.planner.tell(JobMeasured(job, Report(20, 300.0, 10.0, 200.0, 200.0, 1e10)))
+        site.run(10)
+    assert site.state.jobs[job].profile == declared
 
 
 @pytest.mark.parametrize("change", ["a link is slowed", "timing is switched on"])

@@ -6,6 +6,7 @@ because the network lengthens it: the fastest one seen is a bound from above, an
 the network could have done gives a bound from below. The profile changes only when it is further
 from the evidence than chance would explain, so a steady job is never planned again. One that was
 learned from few loops is replaced once there are many, or its error would be found at any odd time.
+For the same reason, a declared one then gets less benefit of the doubt.
 """
 
 import math
@@ -27,6 +28,7 @@ LEAST_JITTER = 0.003
 
 _LEAST_BURST_MS = 0.001
 _DEVIATIONS = 4.5  # beyond which a difference is not chance
+_DECLARED_DEVIATIONS = 2.0  # so few that a later look, as by a new planner, finds nothing more
 _LOOP_TOLERANCE = 0.003
 _BURST_TOLERANCE = 0.015  # of the loop
 _RATE_TOLERANCE = 0.05
@@ -57,10 +59,13 @@ class Learner:
         self._odd: list[Report] = []  # the latest stretches, if they are unlike the steady ones
         self._bursts_ms: deque[tuple[float, ...]] = deque(maxlen=RECENT)  # least, most and spread
 
-    def learn(self, report: Report, known: Profile | None, hindrance: float) -> Profile | None:
+    def learn(
+        self, report: Report, known: Profile | None, hindrance: float, on_trial: bool = False
+    ) -> Profile | None:
         """A new profile, if the known one is now shown to be wrong.
 
-        `hindrance` is the most by which the network can have lengthened these bursts.
+        `hindrance` is the most by which the network can have lengthened these bursts. A profile is
+        `on_trial` if it was only declared, and no other learner has judged it.
         """
         self._pending.append(report)
         if sum(pending.loops for pending in self._pending) < LOOPS_PER_STRETCH:
@@ -78,7 +83,7 @@ class Learner:
         if self._odd:
             return None
         self._since_change.append(stretch)
-        if profile := self._judge(known):
+        if profile := self._judge(known, on_trial):
             self._since_change.clear()
         return profile
 
@@ -97,7 +102,7 @@ class Learner:
         wander_ms = math.sqrt((squares + 3 * whole.compute_sd_ms**2) / (len(self._steady) + 2))
         self._wander_ms = max(wander_ms, whole.compute_sd_ms)
 
-    def _judge(self, known: Profile | None) -> Profile | None:
+    def _judge(self, known: Profile | None, on_trial: bool) -> Profile | None:
         whole, wander_ms = self._whole, self._wander_ms
         sent_bytes = median(stretch.sent_bytes for stretch in list(self._steady)[-RECENT:])
         least_ms, burst_ms, spread_ms = map(min, zip(*self._bursts_ms, strict=True))
@@ -116,7 +121,8 @@ class Learner:
         seen = Profile(loop_ms, burst_ms / loop_ms, gbps, jitter, whole.gated, whole.overlaps)
         many = whole.loops >= MANY_LOOPS
         due = many and self._provisional
-        if known is None or due or not _agree(known, seen, wander_ms, whole.loops):
+        deviations = _DECLARED_DEVIATIONS if many and on_trial else _DEVIATIONS
+        if known is None or due or not _agree(known, seen, wander_ms, whole.loops, deviations):
             self._provisional = not many
             return seen
         return self._more_careful(known, seen)
@@ -140,12 +146,14 @@ class Learner:
         return replace(known, jitter=jitter)
 
 
-def _agree(known: Profile, seen: Profile, wander_ms: float, loops: int) -> bool:
+def _agree(known: Profile, seen: Profile, wander_ms: float, loops: int, deviations: float) -> bool:
+    """`deviations` is how far chance may have moved the mean compute."""
     loop_ms, chance = known.iteration_ms, _DEVIATIONS / math.sqrt(loops)
     wander_ms = max(wander_ms, min(known.jitter, DEFAULT_JITTER) * loop_ms)
+    chance_ms = deviations * wander_ms / math.sqrt(loops)
     rougher = seen.jitter / max(LEAST_JITTER, known.jitter)
     return (
-        abs(seen.compute_ms - known.compute_ms) <= _LOOP_TOLERANCE * loop_ms + chance * wander_ms
+        abs(seen.compute_ms - known.compute_ms) <= _LOOP_TOLERANCE * loop_ms + chance_ms
         and abs(seen.burst_ms - known.burst_ms) <= _BURST_TOLERANCE * loop_ms
         and _close(known.gbps, seen.gbps)
         and (known.gated, known.overlaps) == (seen.gated, seen.overlaps)

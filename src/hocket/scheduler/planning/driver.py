@@ -291,8 +291,9 @@ class Planning:
             self._tick_s = -math.inf
         if (facts or timeouts.now_s() >= self._tick_s) and self._is_current():
             flows = _measured(self._flows.take_news)
-            facts += *flows, *self._take_measurements()
-            has_more = bool(self._measured) or len(flows) == MEASURED_A_ROUND
+            more_flows = len(flows) == MEASURED_A_ROUND  # without which it would misjudge loops
+            facts += *flows, *(() if more_flows else self._take_measurements())
+            has_more = more_flows or bool(self._measured)
             is_busy = await self._decide(facts, generation, seen) or has_more
             self._tick_s = timeouts.now_s() + (0.0 if is_busy else PLANNER_TICK_S)
         if self._is_current():
