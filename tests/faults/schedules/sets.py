@@ -32,7 +32,7 @@ def unready_part(scene: Scene) -> None:
     job = scene.submit(replace(SHORT_SET, fail_apart=scene.draws.random() < 0.5), key)
     expect("an order to stand by", lambda: victims)
     _change_leader(scene)
-    if max(start.attempt for start in _all_after(scene, job, [0] * 3)) == 1:
+    if min(start.attempt for start in _all_after(scene, job, [0] * 3)) == 1:
         raise Missed("the set to be withdrawn")
 
 
