@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from hocket.planner.cpu.pool import CpuPool
 from hocket.planner.queueing.calendar import Calendar
+from hocket.planner.sets.planner import WithSets
+from hocket.scheduler.core.attempts import sets, transitions
 from hocket.scheduler.core.calendar import changes
 from hocket.scheduler.core.recovery import restoring
 from hocket.scheduler.planning.feed import Feed
@@ -73,6 +75,28 @@ def take_the_logs_word_for_the_relays(patch):
     patch.setattr(after_an_outage, "_marks", lambda servers, after: ())
 
 
+def let_sets_of_one_pool_wait(patch):
+    honest = WithSets._enqueue
+
+    def enqueue(planner, waiting, index):
+        if len(waiting.groups) > 1:
+            honest(planner, waiting, index)
+
+    patch.setattr(WithSets, "_enqueue", enqueue)
+
+
+def evict_all_parts_for_each_other(patch):
+    honest = sets._keep_together
+
+    def keep_together(state, own):
+        honest(state, own)
+        if len(own) > 1 and all(it.state == "running" and it.spec.restarts for it in own):
+            for job in own if own[0].attempt == 1 else ():
+                transitions.stop(state, job, "eviction", "a part of its set is to run again")
+
+    patch.setattr(sets, "_keep_together", keep_together)
+
+
 def answer_no_decision(patch):
     patch.setattr(Feed, "decided", lambda feed, decisions: None)
 
@@ -85,6 +109,8 @@ def answer_no_decision(patch):
         (take_old_jobs_into_a_new_entry, "calendar", "P18|idle room"),
         (hold_nothing_after_a_restore, "restores", "restores: a job that may have run"),
         (take_the_logs_word_for_the_relays, "relays", "relays: a dead server"),
+        (let_sets_of_one_pool_wait, "sets", "idle room"),
+        (evict_all_parts_for_each_other, "sets", "sets: ended for no reason"),
         (answer_no_decision, "kept_servers", "drift"),
     ],
 )

@@ -9,14 +9,19 @@ which docs/planner.md gives:
 - Only a part of its range fits, and some job runs whose end may give it more.
 
 What is lent counts as free for an owner, and no job waits for a borrower.
+A set that waits in one queue counts as one job, with whole servers for each part. Any other set is
+not judged, and may be a rival.
 """
 
 from collections import Counter
+
+from msgspec.structs import replace
 
 from hocket.scheduler.core.state.job import Job
 from tests.scheduler.simulation.checks import Checks, Referee
 from tests.scheduler.simulation.cpu_jobs import has_cores_for
 from tests.scheduler.simulation.features import Feature
+from tests.scheduler.simulation.features.sets import parts_of
 from tests.scheduler.sure_room import claims_in, may_use, most_together, pool_of
 
 PATIENCE_S = 3.0  # under one planner, and while entries are written
@@ -47,6 +52,7 @@ class IdleRoom(Referee):
         state = self._state
         if not (queued := [job for job in state.by_state["queued"].values() if not job.claim]):
             return []
+        queued = [each for job in queued for each in self._as_one_job(job)]
         self._busy_for = {
             with_borrowers: [sum(n for _, n in tasks) for tasks in claims_in(state, with_borrowers)]
             for with_borrowers in (False, True)
@@ -63,6 +69,31 @@ class IdleRoom(Referee):
             if self._would_take(job, free[job.id].difference(*wanted)):
                 startable.append(job.id)
         return startable
+
+    def _as_one_job(self, job: Job) -> list[Job]:
+        """The first waiting part stands for its set."""
+        if job.starts_with < 2:
+            return [job]
+        state = self._state
+        own = [it for it in parts_of(state, job) if not it.is_finished]
+        if any(it.state != "queued" or it.backoff.until_s for it in own):
+            return []  # it is in no queue
+        is_one = len({(pool_of(state, it), it.spec.reservation) for it in own}) == 1
+        if not is_one or any(it.claim or it.room or not it.spec.accelerators for it in own):
+            return [job]
+        pool = state.ledger.cluster.pool(job.spec.pool)
+        servers = sum(pool.servers_for(it.spec.accelerators) for it in own)
+        limits_s = [it.spec.time_limit_s for it in own]
+        spec = replace(
+            job.spec,
+            accelerators=servers * pool.accelerators_per_server,
+            priority=min(it.spec.priority for it in own),
+            time_limit_s=None if None in limits_s else max(limits_s),
+            grace_s=max(it.spec.grace_s for it in own),
+        )
+        avoid = tuple({server for it in own for server in it.backoff.avoid})
+        whole = replace(job, stored_spec=spec).with_backoff(starts_with=0, avoid=avoid)
+        return [whole] * (job is own[0])
 
     def _busy(self, job: Job) -> list[int]:
         """By server. To an owner of accelerators, what is lent is idle."""

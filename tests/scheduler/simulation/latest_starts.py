@@ -43,6 +43,7 @@ class LatestStarts:
         self._faulty_s = 0.0
         self._grace_s = 0.0  # the longest of any borrower, for which a promise leaves time
         self.are_waived = False  # for a quota or the calendar; `queueing` has their referees
+        self.not_firm: set[str] = set()  # parts of sets that have waited in several queues
         self._waived: set[str] = set()  # jobs that had promises then, and still wait
         self._outranked_s: dict[str, float] = {}  # by job, when it last was
         self._written_s = self._uptime_s = 0.0  # of the last entry
@@ -112,6 +113,7 @@ class LatestStarts:
         self._waived = self._promised.keys() & (self._promised if self.are_waived else self._waived)
         self._promised = {it: one for it, one in self._promised.items() if it not in self._waived}
         before = {name: it for name, it in before.items() if name not in self._waived}
+        before = {name: it for name, it in before.items() if name not in self.not_firm}
         self._may_be_put_off &= before.keys()
         for name in before.keys() & queued.keys():
             old, new = before[name], self._promised.get(name, Standing(name))
@@ -129,6 +131,7 @@ class LatestStarts:
         self._check_launches(state)
         for standing in sorted(promised, key=lambda each: _turn(queued[each.job], each)):
             firsts.setdefault(pool_of(state, queued[standing.job]), standing)
+        firsts = {pool: it for pool, it in firsts.items() if it.job not in self.not_firm}
         names = {first.job for first in firsts.values()}
         self._due_s = {name: due_s for name, due_s in self._due_s.items() if name in names}
         self._too_late = {name: at_s for name, at_s in self._too_late.items() if name in names}

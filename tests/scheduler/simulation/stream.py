@@ -83,6 +83,8 @@ class Stream(World, Referee):
         if any(feature.waives_latest_starts() for feature in self.features):
             self._bent_s = self.timeline.now_s
         self.checks.latest_starts.are_waived = self.timeline.now_s < self._bent_s + 2.0
+        names = (name for feature in self.features for name in feature.with_no_firm_start())
+        self.checks.latest_starts.not_firm.update(names)
 
     def _may_give_way(self, job: Job, decision: Decision | None) -> bool:
         """Whether a job may lose servers that it keeps, by docs/broken-servers.md."""

@@ -87,6 +87,10 @@ class Feature(Referee):
     def waives_latest_starts(self) -> bool:
         return False
 
+    def with_no_firm_start(self) -> set[str]:
+        """Waiting jobs whose own latest starts are not judged, though the others' are."""
+        return set()
+
 
 def starts_in(command: Command | None) -> tuple[Start, ...]:
     return (start, *start.others) if (start := start_in(command)) else ()

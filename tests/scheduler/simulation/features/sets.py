@@ -15,10 +15,14 @@ from tests.scheduler.simulation.features import Feature
 from tests.scheduler.simulation.features.cpu_jobs import CpuJobs
 
 
-def is_torn(state, job):
-    """Whether another part has no place to begin in."""
-    others = (it for it in parts_of(state, job) if it.id != job.id and not it.is_finished)
+def is_torn(state, job, followers):
+    """Whether another part has no place to begin in. One that only follows is no cause."""
+    others = (it for it in parts_of(state, job) if it.id not in followers and not it.is_finished)
     return any(it.state not in ("starting", "running") for it in others)
+
+
+def orders_for_its_set(job):
+    return [it.cause for it in job.latest.orders if "of its set" in it.reason]
 
 
 def parts_of(state, job):
@@ -107,10 +111,13 @@ class Sets(Feature):
         state = self.state
         if isinstance(result, Acknowledgement) and (first := state.jobs[result.job]).spec.part:
             assert len(parts_of(state, first)) == first.spec.part.count or first.restored
-        for job in filter(None, map(state.jobs.get, state.changes.replaced)):
-            if job.spec.part:
-                self._check_start(job)
-                self._judge_its_end(job)
+        changed = filter(None, map(state.jobs.get, state.changes.replaced))
+        parts = [job for job in changed if job.spec.part]
+        unexcused = (it for it in parts if (it.id, it.attempt) not in self._excused)
+        followers = {it.id for it in unexcused if orders_for_its_set(it)}
+        for job in parts:
+            self._check_start(job)
+            self._judge_its_end(job, followers)
 
     def _check_start(self, job):
         """The log lets a part begin only with all the others, until those may fail apart."""
@@ -133,7 +140,7 @@ class Sets(Feature):
         self.checks.counts["sets that began"] += self._begun.get(first) != live
         self._begun[first] = live
 
-    def _judge_its_end(self, job):
+    def _judge_its_end(self, job, followers):
         """Of an attempt that the log has ended for the sake of its set."""
         attempt, others = (job.id, job.attempt), parts_of(self.state, job)
         others = [it for it in others if it.id != job.id]
@@ -145,14 +152,15 @@ class Sets(Feature):
             )
             self._cancelled.add((job.key, job.reason))
             self.checks.ends_with_its_set(job.id)
-        orders = [it.cause for it in job.latest.orders if "of its set" in it.reason]
+        orders = orders_for_its_set(job)
         if job.set_end and attempt not in self._excused:
             assert has_ended and not job.spec.part.fail_apart, "sets: a part failed for no reason"
             self.checks.ends_with_its_set(job.id)
         if not orders or attempt in self._excused:
             return
         self._excused.add(attempt)
-        assert job.restored or has_ended or is_torn(self.state, job), "sets: ended for no reason"
+        had_cause = job.restored or has_ended or is_torn(self.state, job, followers)
+        assert had_cause, "sets: ended for no reason"
         if "eviction" in orders:
             assert not job.spec.part.fail_apart, "sets: a sound part was stopped for another"
             assert job.restored or job.set_end or job.spec.restarts, "sets: a part is to run twice"
@@ -163,10 +171,10 @@ class Sets(Feature):
     def acts_on(self, job):
         return bool(job.spec.part)
 
-    def waives_latest_starts(self):
+    def with_no_firm_start(self):
         """Those of sets that are one request for whole servers are checked."""
         waiting = (it for it in self.state.by_state["queued"].values() if it.starts_with > 1)
-        return any(not is_one_request(self.state, job) for job in waiting)
+        return {job.id for job in waiting if not is_one_request(self.state, job)}
 
 
 def is_one_request(state, job):
