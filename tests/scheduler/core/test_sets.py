@@ -229,6 +229,16 @@ def test_after_a_restore_a_set_is_released_whole():
     assert states(site) == ["queued"] * 2
 
 
+def test_each_part_is_held_for_a_key_in_doubt_and_is_released_for_one_run():
+    (site := Driver()).do(commands.Restored(int(site.now_s), epoch=site.epoch))
+    first = site.do(submission(*[replace(ONE, restarts=2)] * 2, fail_apart=True)).job
+    assert [job.holds for job in site.state.jobs.values()] == [("restore",)] * 2
+    for server in range(4):
+        site.fence(server)
+    site.do(commands.Release(first, "admin"))
+    assert [(it.state, it.restarts_used) for it in site.state.jobs.values()] == [("queued", 2)] * 2
+
+
 def test_one_key_makes_one_set():
     (site := Driver()).do(submission(ONE, ONE))
     assert site.do(submission(ONE, ONE)).duplicate

@@ -157,7 +157,10 @@ def _with_what_follows(state: State, job: Job) -> Job:
 
 
 def _add_part(state: State, first: Job, spec: JobSpec) -> None:
-    """It is queued even if the first is held, since it cannot start without that."""
+    """It cannot start without the first, so it shares no hold but a restore's.
+
+    That one is for its own forgotten twin, which may outlive the first part's.
+    """
     assert spec.part
     ledger, key = state.ledger, f"{first.key}#{spec.part.index}"  # which no user can give
     job = Job(
@@ -166,8 +169,11 @@ def _add_part(state: State, first: Job, spec: JobSpec) -> None:
     ledger.next_job += 1
     job = replace(job, login=first.login, credentials=first.credentials, profile=spec.declared)
     job = replace(job, recipe=recipe_of(spec), spare_slots=resources.spare_slots(state, spec))
-    job = state.put_job(_with_what_follows(state, replace(job, queued_uptime_s=ledger.uptime_s)))
-    if is_revoked(state, job):
+    job = replace(job, queued_uptime_s=ledger.uptime_s, may_repeat=first.may_repeat)
+    job = _with_what_follows(state, job)
+    if job.may_repeat:
+        _begin_held(state, job, 0)
+    elif is_revoked(state, job := state.put_job(job)):
         holds.hold_revoked(state, job)
 
 
