@@ -17,6 +17,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from hocket.scheduler.core.state.commands import RollDue
 from hocket.scheduler.core.state.job import Job
 from tests.scheduler.simulation.checks import Checks, Referee
 from tests.scheduler.simulation.cpu_jobs import has_cores_for
@@ -26,6 +27,7 @@ from tests.scheduler.sure_room import claims_in, may_use, most_together, pool_of
 
 PATIENCE_S = 3.0  # under one planner, and while entries are written
 LONGEST_GAP_S = 0.3  # between two entries; in a longer one the leader could not write
+ROLL_CALL_S = 2.0  # for so long after an outage no decision is written, while relays are asked
 
 
 class IdleRoom(Referee):
@@ -33,16 +35,20 @@ class IdleRoom(Referee):
         self._checks, self._features = checks, features
         self._waited_s: dict[str, float] = {}  # by job, beside room and without a break
         self._of_pool: dict[tuple, set[int]] = {}  # by a pool and exclusions
-        self._last_s, self._term = 0.0, None
+        self._last_s, self._term, self._roll_ends_s = 0.0, None, 0.0
 
     def after(self, command, result) -> None:
         self._state = state = self._checks.truth
+        if isinstance(command, RollDue):
+            self._roll_ends_s = state.ledger.uptime_s + ROLL_CALL_S
         if command is not None:
             return
         ledger = state.ledger
         if self._term != (term := (ledger.epoch, ledger.generation)):
             self._term, self._waited_s = term, {}
         passed_s, self._last_s = min(ledger.uptime_s - self._last_s, LONGEST_GAP_S), ledger.uptime_s
+        if ledger.roll_due_after and ledger.uptime_s <= self._roll_ends_s:
+            passed_s = 0.0
         self._waited_s = {job: self._waited_s.get(job, 0.0) + passed_s for job in self._startable()}
         for job, waited_s in self._waited_s.items():
             assert waited_s < PATIENCE_S, f"idle room: job {job} waits beside room that it may use"
