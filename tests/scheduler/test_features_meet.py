@@ -17,7 +17,7 @@ from tests.scheduler.simulation.features import features
 from tests.scheduler.simulation.meetings import pair
 from tests.scheduler.simulation.stream import simulate_stream
 
-MEETINGS, MOST_SEEDS, PARTNERS_A_SEED = 50, 60, 3
+MEETINGS, MOST_SEEDS, PARTNERS_A_SEED = 50, 120, 3
 NAMES = list(features())
 
 
