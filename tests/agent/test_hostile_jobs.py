@@ -104,7 +104,7 @@ from hocket.agent.shim.steps import Steps
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
 os.waitpid = lambda *_: (1, 0)
 orders = dict(cgroup=None, peers=[], node_rank=0, awaits_peers=False, trainer="")
-orders |= dict(limit_version=0, time_limit_s=None, batch=None)
+orders |= dict(limit_version=0, time_limit_s=None, batch=None, environment={})
 assert Children(orders, Steps(orders)).reap()
 assert signal.SIGCHLD in signal.sigpending()"""
     subprocess.run([sys.executable, "-c", program], timeout=DEADLINE_S, check=True)

@@ -136,7 +136,7 @@ def test_no_rank_is_given_interfaces_if_the_script_may_name_its_own(script):
 def as_submitted(spec):
     """By plain HTTP."""
     with patch.object(jobs.recall, "submit", AsyncMock()) as submit:
-        asyncio.run(jobs.submit(Mock(input=SimpleNamespace(key="key", spec=spec))))
+        asyncio.run(jobs.submit(Mock(input=SimpleNamespace(key="key", spec=spec, parts=()))))
     return submit.call_args.args[2].spec
 
 
