@@ -14,10 +14,9 @@ BORROWER = JobSpec(("sweep",), 8, borrow=True)
 LONG = Conduct(DAY_S)
 
 
-@known_bug("the planner does not know that the owner may not evict")
-def test_an_owner_that_keeps_crashing_starts_smaller_on_idle_servers():
+def after_two_crashes():
     site = Site(Cluster.regular(1, 8))
-    site.submit(replace(BORROWER, exclude="server[1-7]"), LONG, "bob")
+    lent = site.submit(replace(BORROWER, exclude="server[1-7]"), LONG, "bob")
     site.run(60)
     spec = JobSpec(("train",), 64, min_accelerators=8, resizable=True, restarts=9)
     owner = site.submit(spec, LONG)
@@ -27,8 +26,19 @@ def test_an_owner_that_keeps_crashing_starts_smaller_on_idle_servers():
         site.settle()
     site.run(30)
     assert site.state.jobs[owner].restarts_used == 2
+    return site.state.jobs[owner], site.state.jobs[lent]
+
+
+def test_the_latest_start_that_comes_with_a_start_ends_no_pause():
+    _, lent = after_two_crashes()
+    assert (lent.state, lent.totals.evictions) == ("running", 2)
+
+
+@known_bug("the planner does not know that the owner may not evict")
+def test_an_owner_that_keeps_crashing_starts_smaller_on_idle_servers():
+    owner, _ = after_two_crashes()
     with the_bug():
-        assert site.state.jobs[owner].state == "running"
+        assert owner.state == "running"
 
 
 @known_bug("the calendar leaves an owner no time for an eviction")

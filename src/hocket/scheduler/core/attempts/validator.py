@@ -190,8 +190,9 @@ def _start_set(state: State, job: Job, first: Start, command: Decided) -> None:
             return
     if not all(_may_start(state, state.jobs[each.job], each) for each in starts):
         return
+    as_it_was = {each.id: each for each in own}
     for start in sorted(starts, key=lambda each: bool(each.placement.slots)):
-        _start(state, state.jobs[start.job], start, command.while_loading)
+        _start(state, as_it_was[start.job], start, command.while_loading)
         if not (state.jobs[start.job].is_placed or state.jobs[start.job].claim):
             return
 
@@ -219,10 +220,11 @@ def _may_start(state: State, job: Job, start: Start) -> bool:
 
 
 def _start(state: State, job: Job, start: Start, untimed: bool) -> None:
-    if not _may_start(state, job, start):
+    """`job` is as it was before this decision, whose own latest start must not end its pause."""
+    spares_until_s = loans.spares_until_s(job)
+    if not _may_start(state, state.jobs[job.id], start):
         return
     job, placement = state.jobs[job.id], start.placement
-    spares_until_s = loans.spares_until_s(job)
     if not (borrowers := loans.in_the_way(state, placement)):
         _place(state, job, start, untimed)
     elif state.ledger.uptime_s < spares_until_s:
