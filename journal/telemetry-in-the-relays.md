@@ -65,8 +65,28 @@ Relays were killed and started in turn under 17,000 jobs, while a client compare
 - **A job's share of holds stayed wrong** after a ramp, which had taught the filter a wide jitter. The share is now of the loops since the last news, and not since the last change.
 - **After a start, summaries took 9% of the thread,** and flows 9 s of the planner before its first decision. A replica now takes a tenth as many for 15 s, and a briefing has only 100 jobs' flows.
   Neither change was measured at full size.
-- **Nine running jobs were planned again after faults** in `bench/run scale`, where none should be. The cause was not traced, and two suspects were removed without a new run. A run's early reports
+- **Nine running jobs were planned again after faults** in `bench/run scale`, where none should be. Two suspects were removed before the cause was traced (below). A run's early reports
   were 120 loops, of which a busy planner may skip too many, and are now 300. And a new planner was given the means of loops from before its time. The table of filters above is with 120.
+
+## Plans that changed after a failover
+
+A job's loop is its slowest server's, so a true declaration for two servers is 1.1% short. That is just at the limit of what the learner put down to chance.
+It found such errors at any time from 12 to 380 loops. With thinned reports some were still unfound at the fault, and each new planner drew a fresh sample.
+
+So the planner that starts a job now allows a declared loop 2 deviations, and not 4.5, once it has seen 96 loops. Later planners allow 4.5, or they would find what the first let stand.
+Replacing every declared profile would be simpler, but would trade true ones for noisy ones. It was not tried.
+
+`bench/run scale --servers 6000 --parts failovers` on a busy machine, with each new profile traced. One run each, with about 1,800 jobs that span servers:
+
+| | `disturbed_jobs` | declared profiles that a later planner replaced | that the first replaced only after 144 loops or more |
+| --- | --- | --- | --- |
+| 120 early loops (29495ade undone) | **4** | 4 | not counted |
+| 300, with the same seed | 0 | 0 | 521 of 1,644 |
+| 300 and 2 deviations, with another seed | 0 | 0 | 0 of 1,625 |
+
+Three of the four jobs had such a profile, and the fourth was a neighbour. In each of the last two runs, a later planner replaced one measured profile by chance. Neither job was timed.
+
+A planner that hears of a declared job's loops before its flows learns its profile afresh. So a backlog of flows now goes first. That was found by reading, and no run showed it.
 
 ## What stands in the way
 
