@@ -33,8 +33,10 @@ def assert_knows(host, state, but_for_plans=False):
     fresh, _ = briefed(state, host._policy, plainly)
     sets = [each._planner._sets for each in (host, fresh)]
     _assert_same(*({name: it.views for name, it in own.items()} for own in sets), "sets")
-    if any(_progress(it) != _progress(sets[1][name]) for name, it in sets[0].items()):
-        return  # it has gone through a set's queues, which the log does not record
+    if any(it.places for it in sets[0].values()):
+        return  # it holds servers for a set, which the log does not record
+    for name, waiting in sets[0].items():
+        _bring_to_its_queue(fresh._planner, sets[1][name], waiting)
     _assert_same(_of_cpu_jobs(host), _of_cpu_jobs(fresh), "CPU jobs")
     for pool, new in _by_pool(fresh).items():
         unsettled = _unsettled(running[pool]) | _unsettled(new)
@@ -42,8 +44,14 @@ def assert_knows(host, state, but_for_plans=False):
         _assert_same(found, due, "trainings")
 
 
-def _progress(waiting):
-    return waiting.queued, waiting.places, waiting.keeping
+def _bring_to_its_queue(planner, new, waiting):
+    """Nor does the log record which of its queues a set has come to."""
+    if (new.queued, new.keeping) != (waiting.queued, waiting.keeping):
+        groups, new.keeping = new.groups, set(waiting.keeping)
+        planner._dissolve(new)
+        if waiting.queued is not None:
+            new.groups = groups
+            planner._enqueue(new, waiting.queued)
 
 
 def _assert_same(found, due, where):
