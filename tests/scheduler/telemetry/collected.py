@@ -6,13 +6,15 @@ from functools import partial
 from unittest.mock import Mock
 
 from hocket.model.messages import OtherTraffic, Telemetry, Uses
-from hocket.model.relays import FIRST_RELAY, Share
+from hocket.model.relays import FIRST_RELAY
+from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.collector import Collector
 from hocket.scheduler.telemetry.loops import LoopTelemetry
 from hocket.scheduler.telemetry.summaries import Summaries
 from hocket.scheduler.telemetry.uses import JobUses
 from hocket.scheduler.timeouts import HEARTBEAT_S
+from hocket.scheduler.transport import connections
 from tests.scheduler.core.driver import FOUR_SERVERS, Driver
 
 
@@ -99,11 +101,8 @@ class Collected(Driver):
         inlet = self.collectors[live[server % len(live)] if through is None else through].inlet(
             server
         )
-        shares, jobs = {}, self.state.jobs
-        for task in self.state.servers[server].tasks:
-            width = jobs[task.job].latest.width
-            shares[task.job] = Share(task.attempt, task.node_rank, width, len(task.slots))
-        inlet.admit(shares)
+        launches = desired(self.state, server).launches
+        inlet.admit({launch.job: connections._share_of(launch) for launch in launches})
         kind = Uses if hasattr(first := reports[0], "use") else Telemetry
         inlet.hear(first if isinstance(first, OtherTraffic) else kind(reports))
 

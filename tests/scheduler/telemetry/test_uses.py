@@ -70,12 +70,18 @@ def test_unused_accelerators_of_a_job_that_loops_leave_goodput():
         assert sum(astuple(shares)) == 1
 
 
-def test_a_server_speaks_only_for_what_it_holds():
+@pytest.mark.parametrize("before", [(), (LOADING, ASLEEP)])
+def test_a_server_speaks_only_for_what_it_holds(before):
     site = Site()
+    site.hear(*before)
+    due = site.uses.of(site.job)
+    assert bool(due) == bool(before)
     for server, attempt, use in (2, 1, ONE_OF_EIGHT), (0, 2, ONE_OF_EIGHT), (0, 1, TaskUse(99)):
         site.tell(server, UseReport(site.job, attempt, use))
     site.beat()
-    assert site.uses.of(site.job) is None
+    site.samples(site.job)
+    assert site.uses.of(site.job) == due
+    assert site.hear(WORKING) == 8 * bool(before)
 
 
 def test_reports_lapse_with_time_and_with_their_tasks():
