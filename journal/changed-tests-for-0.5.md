@@ -128,3 +128,58 @@ This reader had written none of these changes. Each looseness was first shown by
 | P13 and forgotten jobs, 9ebc2594, and the stream's two like excuses | **Looser,** with the promise. | The product is [mended](adopting-forgotten-jobs.md#running-a-forgotten-job-again), and the checker is again that of 9ebc2594's parent. The stream's excuses are gone too. |
 
 Three tests changed with that mend. `test_it_never_runs_again_by_itself`, and that of a removed server in `test_overruled_ends.py`, demand a hold that can be released, where they demanded a failure. The stream's operator also cancels a forgotten job whose key has made another.
+
+## A fifth reading: sets, relays and telemetry
+
+This reader had written none of the changes since edabc1e3. It found no bug in the product. **Its mends need a reader in their turn.**
+
+### Looser than it had to be
+
+Each but the last row has a history or a planted bug that the old check missed, and the new one catches.
+
+| check | what was looser | now |
+| --- | --- | --- |
+| P20, once it matched attempts by time | A withdrawn attempt could stand in for a part. b768c87a looked for an order to stop, but in real records a withdrawn launch is just left out. | An attempt that its server had dropped before the set was placed belongs to no start. |
+| P20 | Any later fault, however late, excused a part that never heard of its start. A part that succeeded in the end could still run while the others began again. | The fault must come before that attempt is over, and such a part must be gone. |
+| P2 for sets, since the same change | A part that never left standby ran again for free, though another part had begun. A fault from before the other part was placed excused a restart. | No part may have begun meanwhile, and the fault must meet that attempt. |
+| The stream's idle room | No set was judged, and each hid every job of its pool and priority. | A set in one queue counts as one job. One that spans queues is still not judged, and still hides those jobs. |
+| The stream's P14 | A set with unlike parts waived every job's latest start while it waited. | It waives only its own. |
+| The stream's sets | Parts that were all evicted for each other excused each other. | A part that only follows is no cause. |
+| Telemetry's harness | It worked out each server's share itself, so a wrong bound on slots passed `test_uses.py`. | It uses the product's launches and shares. |
+| `assert_knows` | It skipped all but the sets whenever one had moved to another queue: 15% of 5,998 comparisons. The schedule `unready-part` accepted one withdrawn part. | The new planner is brought to that queue. It skips 2%, while a set holds places. The schedule again demands all parts. |
+
+The records of the two failed fault runs were judged again. One was the product's bug, mended in 5249bec2, and is still caught. The other was a matter of numbering, and passes.
+The stream had no violation in 81 new seeds with sets after the mends of its referees, 21 of them with the stricter `assert_knows`.
+
+### Read, and left
+
+| change | verdict |
+| --- | --- |
+| P1 and `loans` for sets | As strict. Neither excuse can apply to a plain job, and the part that is blamed is judged by itself. |
+| The relays' schedules, the load's new reader and three planted bugs of the fault run | The old schedules are unchanged. The plants follow renamed code, and were read but not run. |
+| `waits`, `sure_room`, loans and the calendar in the stream | They apply each old check to every part. The API widens a dependency to a whole set, so the stream never sees one. |
+| The CPU referee, and charges from reports in bulk | Stricter. |
+| The stream draws only sets that are admitted | Right, since any refusal fails a run. They have at most three parts of two servers, and no exclusions or memory. |
+| The stream's relays | They add checks and no excuse. Idle room leaves out a roll call, for 2 s at most, as the manual says. |
+| A sick server that never began its rank, 0cf7d818 | It is the documented fault of the hardware, and frees only a job that may outlive one. |
+| `test_links.py` | As strict. The extra sweep takes no time and brings no further check. Ignoring other traffic fails eight cases, and not waiting for it fails one. |
+| `test_trends.py`, `test_slowest.py`, `test_follower.py` | The same assertions, through moved code. |
+| A replica that comes back, in `test_uses.py` | **Looser,** by design: it has ten beats to learn, where it was told at once. |
+| `test_relaying.py`, `test_relayed_use.py` | A cut-off or revoked relay now needs a scout, by design. Merged loops are compared with fixed figures, and a wrong rank or a stranger's report fails that. |
+| The deleted tests of the backlog, the expiry wheel and a direct agent's merge | Their code is gone. `test_collectors.py` has expiry and mixed collectors, but no test merges a relay's agent with a proxy's over the real transport. |
+| `test_loading.py`, and `afterok:1+5` in `test_arrays.py` | The first is stricter. The second is now a part's name, and two wrong forms took its place. |
+| The outside check's corrections for `parts`, the aimed job, the load and dependencies on sets | Each is as narrow as the manual allows. Its excuses for sets are **looser:** parts that all blame each other pass. |
+
+The stream seldom judges whether a latest start is met, since that needs 30 s of calm: 4 times in 111 seeds with sets. It always judges whether one is put off.
+
+### The promises
+
+The HTTP API has every route, field and word of 0.4, with the same types and defaults. These are weaker than in 0.4, and each now has a line in the changelog:
+
+- An environment reaches agents' disks, sealed. The manual still said that it never does.
+- A revoked relay can hide its servers for 90 s, and not 30.
+- The loads on links may be a minute old, `use` in lists may be off by a tenth, and samples are lost with both collectors.
+- An array is sure of room for only 100 elements at once.
+- With `--no-kill` a script can succeed without a server.
+
+The page of promises lacked three exceptions: a part that ends with another, the latest start of a set that spans queues, and a forgotten job whose first eight servers are lost.

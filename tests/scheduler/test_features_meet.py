@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.planning import Standing
 from hocket.planner.cpu.pool import CpuPool
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.sets.planner import WithSets
@@ -97,6 +98,21 @@ def evict_all_parts_for_each_other(patch):
     patch.setattr(sets, "_keep_together", keep_together)
 
 
+def put_others_off_while_a_set_waits(patch):
+    honest, promised = WithSets.decide, {}
+
+    def decide(planner, now_s):
+        decisions = honest(planner, now_s)
+        for it in decisions:
+            promised.pop(getattr(it, "job", None), None)
+            if isinstance(it, Standing) and it.latest_start_s and it.job not in planner._set_of:
+                promised[it.job] = replace(it, latest_start_s=it.latest_start_s + 100)
+        is_due = any(len(waiting.groups) > 1 for waiting in planner._sets.values())
+        return [*decisions, *map(promised.pop, list(promised) * is_due)]
+
+    patch.setattr(WithSets, "decide", decide)
+
+
 def answer_no_decision(patch):
     patch.setattr(Feed, "decided", lambda feed, decisions: None)
 
@@ -111,6 +127,7 @@ def answer_no_decision(patch):
         (take_the_logs_word_for_the_relays, "relays", "relays: a dead server"),
         (let_sets_of_one_pool_wait, "sets", "idle room"),
         (evict_all_parts_for_each_other, "sets", "sets: ended for no reason"),
+        (put_others_off_while_a_set_waits, "sets", "P14: a promise was put off"),
         (answer_no_decision, "kept_servers", "drift"),
     ],
 )
