@@ -104,4 +104,5 @@ own time, so [the manual](../docs/README.md) prevails, and some things have been
 | [steps-left](steps-left.md) | A trainer can say when it will end. With stops that gains little goodput. |
 | [what-reported-traffic-is-worth](what-reported-traffic-is-worth.md) | Knowing who sends to whom wins nine tenths of what seeing every flow does. |
 | [indexes-for-readers](indexes-for-readers.md) | Reads come from indexes that entries mark as stale, and an array stays ranges through a restore. |
+| [checking-sets-and-no-kill](checking-sets-and-no-kill.md) | What reading the last changes to sets, loans and `--no-kill` found, and verdicts on three changed tests. |
 | [checking-relays-and-readers](checking-relays-and-readers.md) | An independent check of vouching relays, indexes, loans and sets: every run, what reading found, and verdicts on changed tests. |
