@@ -58,3 +58,23 @@ def test_only_the_steps_on_it_fail(
         assert lines[3:7] == ["all 255", "lost 255", "patient 255", "sound 0"]
         assert lines[7:] == ["left", "left", "refused"]
         assert any("goes on, by --no-kill" in it.what for it in client.status(job).history)
+
+
+def test_a_rebooted_one_is_left_out(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HOCKET_SITE", str(tmp_path / "site"))
+    monkeypatch.setenv("PATH", sysconfig.get_path("scripts"), prepend=os.pathsep)
+    lab = Lab(lab_cluster(1, 2), tmp_path / "site", loopback=True, replicas=1)
+    with lab, lab.client() as client:
+        job = submit("""
+            #SBATCH --nodes=2 --gpus-per-node=8 --no-kill --error=err
+            touch began; until [ -e go ]; do sleep 0.1; done
+            srun --ntasks-per-node=1 echo left
+            """)
+        eventually(Path("began").exists)
+        lab.power_off(lost := client.status(job).tasks[1].server)
+        lab.agents[lost].start()
+        eventually(lambda: client.status(job).tasks[1].state == "gone")
+        assert any("goes on, by --no-kill" in it.what for it in client.status(job).history)
+        Path("go").touch()
+        assert output(client, job) == ["left"]

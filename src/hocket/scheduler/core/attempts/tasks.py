@@ -92,7 +92,7 @@ def all_gone(
         job = job.with_totals(consumed=sum(consumed, job.totals.consumed or Consumed()))
     for task, end in ends:
         job = _note_unsafe_end(state, _note_traps(state, job, task, end), task, end)
-        job = _note_lost_output(state, job, task, end)
+        job = _note_lost_output(state, _go_on_without(state, job, task, end), task, end)
     job = judge(state, job, *rows)
     if job.latest.rows.gone < job.latest.width:
         orders.put_job(state, job)
@@ -128,10 +128,7 @@ def lost(state: State, task: Task, end: Exit) -> None:
         gone(state, task, success)
         return
     insort(lost_peers := list(job.latest.lost_peers), task.node_rank)
-    event = None
-    if task.node_rank and job.state == "running" and job.spec.outlives_servers:
-        event = f"lost {state.server_name(state.row_of(task).server)}, and goes on, by --no-kill"
-    orders.put_job(state, job.with_attempt(lost_peers=tuple(lost_peers)), event)
+    orders.put_job(state, job.with_attempt(lost_peers=tuple(lost_peers)))
     gone(state, task, end)
 
 
@@ -142,6 +139,19 @@ def withdraw(state: State, job: Job, reason: str) -> None:
     left = filter(None, (state.servers[number].task_of(job.id) for number in numbers))
     if ends := [(task, Exit("unstarted")) for task in left]:
         all_gone(state, ends)
+
+
+def _go_on_without(state: State, job: Job, task: Task, end: Exit) -> Job:
+    """With `--no-kill`. Its own agent may be what reports the loss, as after a reboot.
+
+    A shim that had time to say what it last saw, as in a shutdown, has ended the job.
+    """
+    is_lost = task.node_rank and end.cause == "lost" and not end.last_seen
+    if not (is_lost and job.state == "running" and job.spec.outlives_servers):
+        return job
+    lost_peers = tuple(sorted({*job.latest.lost_peers, task.node_rank}))
+    event = f"lost {state.server_name(state.row_of(task).server)}, and goes on, by --no-kill"
+    return orders.put_job(state, job.with_attempt(lost_peers=lost_peers), event)
 
 
 def _note_traps(state: State, job: Job, task: Task, end: Exit) -> Job:
