@@ -54,10 +54,20 @@ def evict(state: State, jobs: Iterable[Job], cause: Cause, reason: str) -> None:
             vacating.vacate(state, job, cause, reason)
 
 
+def pausing(state: State, own: list[Job]) -> Job | None:
+    """Of jobs that start together, one for which none may evict yet. A promise is for them all."""
+    job = max(own, key=spares_until_s)
+    is_over = any(map(_is_promised, own)) or spares_until_s(job) <= state.ledger.uptime_s
+    return None if is_over else job
+
+
+def _is_promised(job: Job) -> bool:
+    return job.standing is not None and job.standing.latest_start_s is not None
+
+
 def spares_until_s(job: Job) -> float:
     """The uptime until which a job that keeps crashing evicts nobody, unless it was promised."""
-    is_promised = job.standing is not None and job.standing.latest_start_s is not None
-    if job.backoff.crashes < 2 or is_promised or not backoff.has_crashed(job):
+    if job.backoff.crashes < 2 or _is_promised(job) or not backoff.has_crashed(job):
         return 0.0
     pause_s = FIRST_PAUSE_S * 4 ** (job.backoff.crashes - 2)
     return job.latest.stopped_uptime_s + min(pause_s, LONGEST_PAUSE_S)

@@ -3,7 +3,7 @@
 A decision that fails the check is not applied, and the job's next view tells the planner so.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -72,7 +72,7 @@ def carry_out(state: State, command: Decided) -> None:
         case Start() as start, Job() as job if start.others or job.starts_with > 1:
             _start_set(state, job, start, command)
         case Start() as start, Job(state="queued", array=None, claim=None) as job:
-            _start(state, job, start, command.while_loading)
+            _start_all(state, [job], [start], command.while_loading)
         case Replan() as replan, Job(claim=Claim() as claim) as job:
             claim = replace(claim, plan=replan.plan, profile=replan.profile, untimed=False)
             state.put_job(job.with_claim(claim))
@@ -106,7 +106,8 @@ def settle_claim(state: State, job: Job, is_in_doubt: bool = True) -> None:
     is_empty = claim.emptied == len(claim.placement.servers)
     if is_empty and all(state.servers[number].usable for number in claim.placement.servers):
         job = state.put_job(job.with_claim(None))
-        _start(state, job, Start(job.id, claim.placement, claim.plan, claim.profile), claim.untimed)
+        start = Start(job.id, claim.placement, claim.plan, claim.profile)
+        _start_all(state, [job], [start], claim.untimed)
     elif is_empty or is_in_doubt:
         loans.wait_or_give_up(state, job, claim)
     elif claim is not job.claim:
@@ -188,13 +189,21 @@ def _start_set(state: State, job: Job, first: Start, command: Decided) -> None:
         is_waiting = each.state == "queued" and not (each.claim or _is_revised(each, command))
         if not (is_waiting and each.starts_with == len(own)):
             return
+    _start_all(state, own, starts, command.while_loading)
+
+
+def _start_all(state: State, own: list[Job], starts: Sequence[Start], untimed: bool) -> None:
+    """`own` are as before this decision, whose own latest start must not end their pause."""
     if not all(_may_start(state, state.jobs[each.job], each) for each in starts):
         return
-    as_it_was = {each.id: each for each in own}
-    for start in sorted(starts, key=lambda each: bool(each.placement.slots)):
-        _start(state, as_it_was[start.job], start, command.while_loading)
-        if not (state.jobs[start.job].is_placed or state.jobs[start.job].claim):
+    crashing = loans.pausing(state, own)
+    if crashing and any(loans.in_the_way(state, each.placement) for each in starts):
+        loans.put_off(state, state.jobs[crashing.id], loans.spares_until_s(crashing))
+        return
+    for place, start in enumerate(sorted(starts, key=lambda each: bool(each.placement.slots))):
+        if place and not _may_start(state, state.jobs[start.job], start):  # beside those before
             return
+        _start(state, state.jobs[start.job], start, untimed)
 
 
 def _may_start(state: State, job: Job, start: Start) -> bool:
@@ -220,15 +229,9 @@ def _may_start(state: State, job: Job, start: Start) -> bool:
 
 
 def _start(state: State, job: Job, start: Start, untimed: bool) -> None:
-    """`job` is as it was before this decision, whose own latest start must not end its pause."""
-    spares_until_s = loans.spares_until_s(job)
-    if not _may_start(state, state.jobs[job.id], start):
-        return
-    job, placement = state.jobs[job.id], start.placement
+    placement = start.placement
     if not (borrowers := loans.in_the_way(state, placement)):
         _place(state, job, start, untimed)
-    elif state.ledger.uptime_s < spares_until_s:
-        loans.put_off(state, job, spares_until_s)
     else:
         loans.evict(state, borrowers, "owner", f"job {job.id} needs the accelerators it borrowed")
         if loans.in_the_way(state, placement):
