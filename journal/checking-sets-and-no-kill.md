@@ -12,6 +12,8 @@ The last changes up to 8b89b45d were read by somebody who wrote none of them. Ea
 | A borrower was evicted 64 times in 15 minutes for a crashing set, against 4 for a like plain job. | The first part evicted, then the crashing one was put off, and all looked again after 15 s. | Likewise. |
 | A script with `--no-kill` can have its own exit, or only "it was ended on" a server that was shut down, as its reason. | A lost task counts as finished once the script has begun, even if that loss ended the job. No restart is used. | No test read the reason. |
 
+The first four are mended. The rank for another part is within the shim's bound, any exit that is a loss with no record names a lost peer, and a set has one pause, which is judged before any part evicts.
+
 ## What held
 
 With `--no-kill`, only a fence or an agent's word frees a slot. A shim that got SIGTERM ended the job as failed, and its script did not go on.
