@@ -39,6 +39,13 @@ class Moves(Referee):
         self._asked = set()  # jobs and their stops' numbers
         self._accusers = defaultdict(set)  # users, by server
 
+    def _excuse_unstarted_gangs(self, truth) -> None:
+        for task in (task for server in truth.servers if server.problem for task in server.tasks):
+            if not truth.row_of(task).started:  # such a gang is given up after 15 s
+                self._checks.excuse((task.job, task.attempt))
+                if truth.servers[truth.row_of(task).server].check == "failed":
+                    self._checks.suspect((task.job, task.attempt))  # it may fail for lack of a rank
+
     def after(self, command, _) -> None:
         truth, counts = self._checks.truth, self._checks.counts
         job = isinstance(command, commands.LeaveSlowServer) and truth.jobs.get(command.job)
@@ -52,10 +59,7 @@ class Moves(Referee):
         if isinstance(command, commands.Reported) and command.status.problem:
             for task in command.status.tasks:
                 self._checks.suspect((task.job, task.attempt))
-        for task in (task for server in truth.servers if server.problem for task in server.tasks):
-            if not truth.row_of(task).started:  # such a gang is given up after 15 s
-                self._checks.excuse((task.job, task.attempt))
-                self._checks.suspect((task.job, task.attempt))  # or fails first, for lack of a rank
+        self._excuse_unstarted_gangs(truth)
         if isinstance(command, commands.LinkFound):  # like a failed check, it excuses a failure
             for job in truth.placed():
                 if {command.cable.lower} < {peer.rack for peer in job.latest.peers}:
