@@ -170,7 +170,7 @@ The stream had no violation in 81 new seeds with sets after the mends of its ref
 | `test_loading.py`, and `afterok:1+5` in `test_arrays.py` | The first is stricter. The second is now a part's name, and two wrong forms took its place. |
 | The outside check's corrections for `parts`, the aimed job, the load and dependencies on sets | Each is as narrow as the manual allows. Its excuses for sets are **looser:** parts that all blame each other pass. |
 
-The stream seldom judges whether a latest start is met, since that needs 30 s of calm: 4 times in 111 seeds with sets. It always judges whether one is put off.
+The stream seldom judges whether a latest start is met, since that needs 30 s of calm: 4 times in 111 seeds with sets. Whether one is put off is judged under faults too.
 
 ### The promises
 
