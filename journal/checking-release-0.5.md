@@ -97,14 +97,17 @@ A stop was proposed 50 ms before those exits were heard. So it is recorded as `l
 | --- | --- | --- | --- | --- |
 | 940202 | 512f0ab1, before loans and the tap | 1,353 | 58,696 | 0 |
 | 953417 | 8437c9ae | 1,365 | 60,208 | 11, of four kinds |
+| 953417 | edabc1e3, with the tests mended | 1,189 | 61,431 | 0 |
+| 863723 | c3f5a7ef, with relays that vouch, indexes and sets | 1,350 | 61,784 | 0 |
 
-The first ran beside other light work, and the second beside one core of tests.
+The second ran beside one core of tests, and the others beside other light work. The last two took 27 and 25 minutes.
+Three fixes to sets and `--no-kill` came after the last.
 
 **Two P12 reports were the checker's error.** Two jobs were submitted 0.3 s after a restore was asked for, and the old log placed them. The restored log then gave each its one new version, with no turns.
 The checker took the start of the command for its effect. It now excuses such a job only if it was accepted in an epoch of each log.
 A first version went by the agent's incarnation, which a second reader showed to be too loose.
 
-**The other nine were the tests' errors too,** where borrowers met restores. They have pages in [bugs](bugs). The whole run has not been repeated since.
+**The other nine were the tests' errors too,** where borrowers met restores. They have pages in [bugs](bugs).
 
 ## Against 0.4
 
