@@ -121,3 +121,9 @@ def test_hostlists() -> None:
 def test_bad_hostlists(hostlist: str) -> None:
     with pytest.raises(ValueError):
         expand(hostlist)
+
+
+def test_the_largest_site_can_be_read(tmp_path: Path) -> None:
+    cluster = Cluster.regular(4096, 32).with_pods([rack // 16 for rack in range(4096)], 32, 900)
+    (path := tmp_path / "cluster.toml").write_text(format_cluster(cluster))
+    assert load_cluster(path).servers == 131_072

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 
-MOST_NAMES = 100_000
+MOST_NAMES = 131_072
 MOST_LETTERS = 128 * 1024 - len("SLURM_STEP_NODELIST=\0")  # that a variable can hold
 MOST_EXCLUDED = 1024  # by one job
 
