@@ -42,6 +42,68 @@ The machines did not wait: the one thread was busy in every phase, and the disk 
 **edabc1e3 has only its cold start.** It never recovered from that by itself. In an earlier run, half its servers were back after 132 s, and nothing had started after 200.
 The run in the table then ended on a garbled line of the profiler's, and there was no time for a third. Release 0.4, whose design is the same, stands in for it below.
 
+## At the round's end
+
+ad0ef6bb (release 0.4) and c113c4fd ran in turn, three times each, with the same benchmark and no profiler. **Time limits cut five of the six runs short,** and 0.4's last two were given only some parts.
+So rows have one to three figures. The host was crowded during c113c4fd's second and third runs and 0.4's third: their processors waited 372, 99 and 235 s in all, against under 5 in the others.
+
+| | target | 0.4 | c113c4fd |
+| --- | --- | --- | --- |
+| cold start: first acknowledgement, s | | 43.8, 44.4, 42.2 | 22.0, 24.7, 30.2 |
+| `cold_start_s` | 35 | over 60 in all | 31.8, 36.3, 42.6 |
+| servers not up after 60 s | | 72,390, 78,335, 76,018 | 29,984, 47,443, 53,698 |
+| `sinfo_s` | 0.5 | over 12 | 1.9, 1.3, 2.1 |
+| `operator_squeue_s` | 5 | over 12 | over 12, over 12, 10.6 |
+| `rest_cores` | 0.2 | 0.45, 0.76 | 0.30, 0.35, 0.41 |
+| `wide_restart_s` | 5 | 16.9, 16.7 | 7.8, 10.7, 8.0 |
+| `power_gap_s`; elections | 2; 0 | 2.3, 2.2; 0 | 1.0, 1.25; 0 |
+| the hall is up again, s | | 5.3, 4.9 | 7.0, 14.2 (**worse**) |
+| `readers_refused` | 0 | 8,578 | 1, 102 |
+| `readers_ack_p99_ms` | 100 | 27,056 | 705, 3,061 |
+| `failover_start_s` | 2 | 2.2 | 1.26, 1.53 |
+| `storm_start_s` | 20 | over 60 | 24.5 |
+
+None reached the checkers. The halfway run is the only one at this size that they have judged. It also had 300,000 `queued_elements`, a `command_ms` of 156 and a `replica_mib` of 2,944. Release 0.4 had 2,789 MiB.
+
+| first run | phase | took, s | limit | servers: 50%, 90%, last | computing, sending, disk, waiting | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4 | cold start | over 60 | 12.1 | all over 60 | 84%, 4%, 0%; 4% agents, 3% the store, 6% others | None finished, and 11,041 fell back to replicas. |
+| 0.4 | storm | over 60 | 5.2 | all over 60 | 95%, 3%, 0%; 4% others | None finished. |
+| 0.4 | power's return | 5.3 | 2.1 | 2.8, 4.4, 5.5 | 96%, 1%, 0%; 3% others | They booted last, and queued for the thread. |
+| 0.4 | wide restart | 16.9 | 1.7 | 16.2, 16.5, 16.8 | 91%, 2%, 0%; 5% the planner, 3% others | There is no tail. |
+| c113c4fd | cold start | 31.8 | 12.1 | 33.9, 42.6, 49.0 | 78%, 6%, 0%; 6% relays, 5% the store, 5% others | They reached their relays at 17 s and the others at 8, and then queued for the thread. |
+| c113c4fd | storm | 24.5 | 5.1 | 14.4, 14.5, 14.7 | 85%, 9%, 0%; 3% the store, 5% others | There is no tail. For 10 s more the thread was 95% busy, and the planner 75%. |
+| c113c4fd | power's return | 7.0 | 2.1 | 3.5, 5.9, 6.4 | 96%, 2%, 0%; 3% others | They booted last, and queued for the thread. |
+| c113c4fd | wide restart | 7.8 | 1.7 | 7.0, 7.6, 7.8 | 77%, 4%, 0%; 5% the planner, 4% agents, 11% others | There is no tail. Nothing began between 1.7 and 6.7 s. |
+
+| first run, typical and slowest 1%, ms | 0.4: acknowledgement | start | c113c4fd: acknowledgement | start |
+| --- | --- | --- | --- | --- |
+| 10 jobs a second | 21, 57 | 81, 160 | 14, 41 | 46, 129 |
+| with readers | 15,764, 26,975 | none | 24, 705 | 73, 838 |
+| across a failover | 699, 1,868 | 2,792, 6,313 | 28, 649 | 89, 1,334 |
+| across the power cut | 30, 2,144 | 111, 5,575 | 27, 754 | 92, 4,806 |
+
+**What stands in the way.** The thread is busy 81 to 98% of every phase, and phases take 2.6 to 4.8 times their limits. Under readers, a member of the store also uses 0.96 of a core.
+
+**The worst is the cold start.** Every agent has the new epoch within a minute, and yet a third to a half of the servers are not up then. The cause was not traced.
+The benchmark then pauses the agents and lets them back slowly, so it is not known how long the site would have taken by itself. That help took 100 to 110 s, and 61 to 87 for 0.4.
+
+**131,072 servers** were refused by the cluster file, whose limit was 100,000. With that raised, one run on another such machine filled the site with 186,664 jobs.
+Its cold start had the first acknowledgement at 42 s and the first start at 61. Half the agents had the new epoch at 58 s and nine tenths at 78, and 99,600 servers were not up at 80.
+The leader computed 77% of that time and sent 10%. The site then did not recover in five minutes of help, in which, with the cold start, its 16 relays took a home 108 times.
+
+**At 12,000 servers,** `bench/run scale` ran once for 0.4 and once for f10bbf1a. `starts` and `acks` ran side by side, and 0.4's host was crowded. `acks` hit a limit of 330 s for f10bbf1a, where 0.4 took 293.
+
+| | 0.4 | f10bbf1a |
+| --- | --- | --- |
+| `storm_s` | 42.6 | 11.9 |
+| `burst_s` | 2.16 | 2.02 |
+| `converged_s` | 4.18 | 4.07 |
+| `start_p50_ms`; `start_p99_ms` | 43; 103 | **52; 233** |
+| `failover_s` | 1.63 | **1.98** |
+| `disturbed_jobs` | 0 | **9** |
+| `replica_mib`, in the failovers | 1,036 | **1,200** |
+
 ## The agents
 
 100,000 agents with sockets and TLS took eight machines of eight cores. These had to fit beside the replicas on one.
@@ -60,3 +122,5 @@ But the benchmark had not told the checkers that the hall was off. It now does, 
 On one machine, a relay pays nothing for each agent's socket and TLS records, and each process of agents makes at most 50 real connections a second to replicas.
 **Does a storm at 131,072 agents with real connections, all free to fall back to replicas at once, recover as quickly? And with the replicas 30 ms apart?**
 `python -m bench.scale.relays_apart --storms` plays two storms on separate machines, so that the network can be slowed between them.
+
+It has run only with 300 servers on one machine. The question is open: it was to be asked once the figures above were met, and the time went on the run at 131,072.
