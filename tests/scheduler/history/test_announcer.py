@@ -196,3 +196,16 @@ def test_retries_that_hang_hold_up_no_new_job(monkeypatch):
     count = 2 * announcer.RUNS_AT_ONCE
     site, told = announcing(monkeypatch, count, lambda _, again: "hangs" if again else "fails")
     assert told[-1] == history.last_serial(site.state)
+
+
+@pytest.mark.parametrize("recorded", [1, 5])
+def test_no_job_is_skipped_if_an_earlier_note_of_the_same_round_prevails(monkeypatch, recorded):
+    """The leader has noted jobs up to 3, but the log takes a note whose outcome was unknown."""
+    monkeypatch.setattr(announcer, "last_serial", lambda _: 9)
+    monkeypatch.setattr(timeouts, "now_s", lambda: 0.0)
+    replica, tasks = Mock(), Mock(create_task=lambda serial: serial)
+    teller = announcer.Announcer(replica, ["true"])
+    teller._tell_of = lambda serial: serial
+    teller._new, teller._as_of = {4: 4, 5: 5, 6: 6}, (replica.state.ledger.epoch, 1)
+    teller._begin(Announcements(1, True, recorded), tasks)
+    assert list(teller._new) == list(range(recorded + 1, 10))

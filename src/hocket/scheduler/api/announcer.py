@@ -93,7 +93,9 @@ class Announcer:
     def _begin(self, old: Announcements, tasks: asyncio.TaskGroup) -> None:
         """Runs outlast a round, so that one that hangs holds up neither others nor the news."""
         state = self._replica.state
-        if (state.ledger.epoch, old.round) != self._as_of:
+        # The log may have taken an earlier note of this round, whose outcome was unknown.
+        follows = next(iter(self._new), old.last + 1) == old.last + 1
+        if (state.ledger.epoch, old.round) != self._as_of or not follows:
             self._new, self._again, self._as_of = {}, {}, (state.ledger.epoch, old.round)
         if not self._again and timeouts.now_s() >= self._retry_s:
             for serial in islice(serial_runs.in_turn(old.failed_runs, self._retried), JOBS_A_ROUND):
