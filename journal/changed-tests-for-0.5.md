@@ -183,3 +183,11 @@ The HTTP API has every route, field and word of 0.4, with the same types and def
 - With `--no-kill` a script can succeed without a server.
 
 The page of promises lacked three exceptions: a part that ends with another, the latest start of a set that spans queues, and a forgotten job whose first eight servers are lost.
+
+## After a failed run of CI at 1e13022d
+
+| test | what was wrong | change |
+| --- | --- | --- |
+| The stream's kept servers, seed 3011 | Both links of one of the job's racks were down, so the planner rightly placed it elsewhere. | A job may leave servers of which two racks have no spine in common that is up. The seed is unchanged. |
+| `test_a_job_s_steps_get_each_signal_once` | The job never ended, once. The test signalled the shim's child with the lowest id, and ids wrap around. That cause is a guess: six more runs passed. | It signals the oldest child. |
+| Two of `test_outages.py` | Their stand-ins lacked a job's label. | They have one. |

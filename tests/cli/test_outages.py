@@ -15,6 +15,7 @@ from tests.cli.shell import Shell
 
 AWAY = Unavailable("unavailable", "no replica could serve this, and it changed nothing")
 SUCCEEDED = SimpleNamespace(job="7", state="succeeded", attempt=1, array=None, part=None)
+SUCCEEDED.label = "7"
 SUCCEEDED.submitted_s = SUCCEEDED.started_s = SUCCEEDED.finished_s = 1.0
 LOST = SimpleNamespace(**vars(SUCCEEDED) | {"state": "failed"}, outcome="was lost", exit_code=9)
 LOST.first_failed = LOST.failed_rank = None
@@ -98,7 +99,7 @@ def test_nothing_after_an_acknowledgement_passes_for_a_refusal(
 def test_a_job_that_is_forgotten_during_a_wait_still_counts(
     offline: Shell, scheduler: Scheduler
 ) -> None:
-    newer = SimpleNamespace(job="8", state="running", array=None)
+    newer = SimpleNamespace(job="8", label="8", state="running", array=None)
     scheduler.answers[routes.JOBS] = SimpleNamespace(jobs=[newer, SUCCEEDED], more=False)
     remembered = {"7", "8"}
 

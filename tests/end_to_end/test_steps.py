@@ -285,7 +285,8 @@ def test_a_job_s_steps_get_each_signal_once(client: Client, stop: str) -> None:
     eventually(lambda: client.status(job).state == "running")
     if stop == "signal":
         with client.start_step(job, sh("echo $HOCKET_SHIM_PID")) as step:
-            psutil.Process(int(first_line(step))).children()[0].terminate()
+            children = psutil.Process(int(first_line(step))).children()
+            min(children, key=psutil.Process.create_time).terminate()  # ids wrap around
     else:
         getattr(client, stop)(job)
     log = b"".join(page.data for page in first_attempt(client, job)).decode()

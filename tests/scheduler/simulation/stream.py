@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from contextlib import closing
+from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
@@ -86,11 +87,22 @@ class Stream(World, Referee):
         names = (name for feature in self.features for name in feature.with_no_firm_start())
         self.checks.latest_starts.not_firm.update(names)
 
+    def _are_cut_apart(self, servers) -> bool:
+        """Whether two of their racks have no spine in common that is up."""
+        cluster, gbps = self.cluster, self.checks.truth.ledger.changed_gbps()
+        up = [
+            {spine for spine in range(cluster.spines) if gbps.get(cluster.uplink(rack, spine)) != 0}
+            for rack in cluster.racks_of(servers)
+        ]
+        return any(one.isdisjoint(other) for one, other in combinations(up, 2))
+
     def _may_give_way(self, job: Job, decision: Decision | None) -> bool:
         """Whether a job may lose servers that it keeps, by docs/broken-servers.md."""
         state, servers = self.checks.truth, job.placement.servers
         size, now_s = len(servers) * len(job.placement.slots), state.ledger.uptime_s
         if any(it.closed_to(job) & {*servers} or not it.allows(job, size) for it in self.features):
+            return True
+        if self._are_cut_apart(servers):
             return True
         others = [it for it in state.by_state["queued"].values() if it is not job]
         others += [state.jobs[decision.job]] if getattr(decision, "job", "") in state.jobs else []
