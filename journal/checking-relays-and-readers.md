@@ -27,10 +27,15 @@ Other work kept the machine's 32 cores at a load of 30 to 120. Each planner had 
 | 810606 | 89653770 | 2 | only full memory, and no restore | 39 | 3,379 | 122: 120 of `parts`, and 2 of a broken latest start |
 | 810707 | 6cde50ce | 2 | the same, after that mend | 37 | 2,880 | None |
 | 270280 | 1e13022d | 8 | all kinds, with stricter excuses for sets | 349 | 6,093 | 3: the site's command never heard of two jobs, and one early time limit |
+| 729400 | 6c4cf2dd | 4 | all kinds, with no restore | 180 | 4,182 | 4: one job killed unwarned (2), and two charges |
 
 **Two jobs were never announced.** They were neighbours in the log, just after an outage, and three earlier jobs were told twice. The leader notes how far it has got, in numbered rounds.
 If a note's outcome was unknown it wrote another for that round, and then took the log's note for its second one. Counting on from there skips jobs. That is from reading, and a test shows it, but the run's log was not replayed.
 It now starts afresh unless its runs follow on from the log's note.
+
+**The last run's four are not mended.** Job 2036 met its time limit just after one of its two servers lost power and the other was cut off. Its remaining rank was killed with no warning.
+That may be the rule that no trainer is told to save while a server is not held, but it was not traced. Job 1815 is the known undercharge of a fenced job on one server, by 0.6 s.
+Job 2301 was charged 40.72 accelerator-seconds where the check allows 40.71.
 
 **The early time limit is only partly traced.** Job 5062 had a limit of 8 s on two servers, of which one lost power before its rank began. The other rank saved and exited on the job's warning, 5.3 s after it was placed.
 Its shim ended the job only after the limit, and gave that as the reason. So no process was ended early, but the reason may be wrong. The check was not changed.

@@ -101,7 +101,7 @@ A stop was proposed 50 ms before those exits were heard. So it is recorded as `l
 | 863723 | c3f5a7ef, with relays that vouch, indexes and sets | 1,350 | 61,784 | 0 |
 
 The second ran beside one core of tests, and the others beside other light work. The last two took 27 and 25 minutes.
-Three fixes to sets and `--no-kill` came after the last.
+Three fixes to sets and `--no-kill` came after the last. Four schedules of sets and two of evictions then passed at 6c4cf2dd.
 
 **Two P12 reports were the checker's error.** Two jobs were submitted 0.3 s after a restore was asked for, and the old log placed them. The restored log then gave each its one new version, with no turns.
 The checker took the start of the command for its effect. It now excuses such a job only if it was accepted in an epoch of each log.
