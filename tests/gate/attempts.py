@@ -13,7 +13,6 @@ import os
 import random
 import runpy
 import signal
-import socket
 import subprocess
 import sys
 import traceback
@@ -25,6 +24,7 @@ from multiprocessing.connection import Pipe, wait
 from pathlib import Path
 
 from tests.gate.fake_shim import FakeShim
+from tests.gate.ports import kept_port
 from tests.waiting import eventually
 
 IMPORTS = """hocket.gate.lightning_saving hocket.gate.huggingface_saving torch._dynamo torchmetrics
@@ -114,9 +114,7 @@ def _run(  # noqa: C901
     job, due = Job(), set(stops_at)
     while len(job.results) < ranks and not job.error:
         job.attempts += 1
-        with FakeShim() as shim, socket.socket() as port:
-            port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            port.bind(("", 0))  # PyTorch listens on every address, so all are reserved
+        with FakeShim() as shim, kept_port() as port:
             variables = {
                 "HOCKET_STOPS": shim.path,
                 "HOCKET_ATTEMPT": job.attempts,
@@ -124,7 +122,7 @@ def _run(  # noqa: C901
                 "HOCKET_SAVE_EVERY_S": 1e-9 * advised,
             }
             if ranks > 1:
-                variables |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port.getsockname()[1]}
+                variables |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port}
                 variables |= {"WORLD_SIZE": ranks, "LOCAL_WORLD_SIZE": ranks, "GROUP_RANK": 0}
                 variables |= {"TORCHELASTIC_RUN_ID": "job"}
             pids = dict(_fork(folder, variables, rank) for rank in range(ranks))

@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 import subprocess
 import sys
 import tempfile
@@ -12,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from hocket.gate.channel import CHANNEL_BYTES, CHANNEL_VARIABLE
+from tests.gate.ports import kept_port
 
 
 def run_ranks(
@@ -26,14 +26,10 @@ def run_ranks(
     command = [sys.executable, str(Path(__file__).parent / program), *arguments]
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        # Keeps the port, but lets rank 0 listen on it.
-        listener = stack.enter_context(socket.socket())
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        listener.bind(("127.0.0.1", 0))
         shared = os.environ | {
             "HOCKET_SERVERS": ",".join(map(str, range(servers))),
             "MASTER_ADDR": "127.0.0.1",
-            "MASTER_PORT": str(listener.getsockname()[1]),
+            "MASTER_PORT": stack.enter_context(kept_port()),
             "WORLD_SIZE": str(servers * per_server),
             "OMP_NUM_THREADS": "1",
             "CUDA_VISIBLE_DEVICES": "0" if on_accelerator else "",

@@ -1,5 +1,4 @@
 import os
-import socket
 import subprocess
 import sys
 import textwrap
@@ -11,6 +10,7 @@ import pytest
 import hocket.gate
 from hocket.gate.channel import CHANNEL_BYTES, sent_place, unpack_sent
 from hocket.gate.tap_file import FILE_PREFIX, TapReader
+from tests.gate.ports import kept_port
 from tests.installed import needs
 
 SITE = Path(hocket.gate.__file__).with_name("gloo_site")
@@ -101,17 +101,18 @@ def train(name):
 
 def run_pair(folder, script):
     """Two ranks, as if on two servers."""
-    with socket.create_server(("127.0.0.1", 0)) as unused:
-        port = str(unused.getsockname()[1])
-    job = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port, "WORLD_SIZE": "2"}
-    job |= tapped(folder) | {"HOCKET_SERVERS": "0,1", "GLOO_SOCKET_IFNAME": "lo"}
+    job = tapped(folder) | {"HOCKET_SERVERS": "0,1", "GLOO_SOCKET_IFNAME": "lo"}
     command = [sys.executable, "-c", PRELUDE + textwrap.dedent(script)]
-    ranks = [subprocess.Popen(command, env=job | {"RANK": it, "HOCKET_SERVER": it}) for it in "01"]
-    try:
-        assert [each.wait(120) for each in ranks] == [0, 0]
-    finally:
-        for each in ranks:
-            each.kill()
+    with kept_port() as port:
+        job |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port, "WORLD_SIZE": "2"}
+        places = [{"RANK": it, "HOCKET_SERVER": it} for it in "01"]
+        ranks = [subprocess.Popen(command, env=job | place) for place in places]
+        try:
+            for each in ranks:
+                assert each.wait(120) == 0
+        finally:
+            for each in ranks:
+                each.kill()
 
 
 @needs("torch")
@@ -140,29 +141,35 @@ def test_a_late_rank_does_not_wait_for_a_store_whose_host_has_finished(tmp_path)
 @needs("torch")
 def test_what_a_signal_handler_raises_in_a_wait_or_a_hold_reaches_the_job(tmp_path):
     script = """
+        import threading
         from pathlib import Path
         from hocket.gate.tap_file import Order, TapReader
         def interrupt(*_):
             raise RuntimeError("preempted")
-        def is_interrupted():
+        def signal_once_in(function):
+            while sys._current_frames()[threading.main_thread().ident].f_code.co_name != function:
+                time.sleep(0.01)
+            time.sleep(0.1)
+            os.kill(os.getpid(), signal.SIGALRM)
+            Path(folder, "signalled").touch()
+        def is_interrupted(function):
+            threading.Thread(target=signal_once_in, args=[function], daemon=True).start()
             try:
-                signal.setitimer(signal.ITIMER_REAL, 0.5)
                 distributed.all_reduce(torch.ones(9))
-                time.sleep(5)
             except RuntimeError as error:
                 return "preempted" in str(error)
         signal.signal(signal.SIGALRM, interrupt)
         distributed.init_process_group("gloo")
         distributed.all_reduce(torch.ones(9))
         if rank:
-            time.sleep(1.5)
+            wait_for("signalled")
             distributed.all_reduce(torch.ones(9))
         else:
-            assert is_interrupted(), "in a wait"
+            assert is_interrupted("_when_done"), "in a wait"
             taps = [TapReader(it, os.getuid()) for it in Path(folder).glob("hocket-tap-*")]
             tap = next(it for it in taps if it.pid == os.getpid())
             tap.give(Order(tap.new_transfers()[0].key, 0, ((0, 2**62),)))
-            assert is_interrupted(), "in a hold"
+            assert is_interrupted("hold"), "in a hold"
         distributed.barrier()
         distributed.destroy_process_group()
     """

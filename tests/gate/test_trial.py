@@ -1,7 +1,6 @@
 """What the trial of a tap makes of its runs, and how its ranks meet."""
 
 import json
-import socket
 import subprocess
 import sys
 from itertools import chain, repeat
@@ -11,6 +10,7 @@ import pytest
 from hocket.gate.trial import ranks as trial
 from hocket.gate.trial.ranks import judge
 from hocket.gate.trial.runs import Run
+from tests.gate.ports import kept_port
 
 PLAIN = Run("", 100.0, 99.0, 99.5, "weights", "", (), 0)
 WATCHED = PLAIN._replace(brisk_ms=99.5, library="2.28.9", marker=(7, 30_000, 101_000))
@@ -63,17 +63,17 @@ def test_a_plain_run_that_other_load_has_slowed_hides_no_cost(monkeypatch, watch
 
 
 def test_ranks_can_meet_again_and_again_on_one_port():
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        job = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(spare.getsockname()[1])}
     code = "from hocket.gate.trial.meeting import *; r = int(os.environ['RANK']); "
     code += "print([gather([n, r]) for n in range(5)])"
-    ranks = [
-        subprocess.Popen(
-            [sys.executable, "-c", code],
-            env=job | {"RANK": str(rank), "WORLD_SIZE": "3"},
-            stdout=subprocess.PIPE,
-        )
-        for rank in range(3)
-    ]
-    expected = [[[number, rank] for rank in range(3)] for number in range(5)]
-    assert [json.loads(each.communicate()[0]) for each in ranks] == [expected] * 3
+    with kept_port() as port:
+        job = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port}
+        ranks = [
+            subprocess.Popen(
+                [sys.executable, "-c", code],
+                env=job | {"RANK": str(rank), "WORLD_SIZE": "3"},
+                stdout=subprocess.PIPE,
+            )
+            for rank in range(3)
+        ]
+        expected = [[[number, rank] for rank in range(3)] for number in range(5)]
+        assert [json.loads(each.communicate()[0]) for each in ranks] == [expected] * 3

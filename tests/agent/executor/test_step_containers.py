@@ -190,7 +190,8 @@ def test_after_save_runs_in_the_trainers_container_and_no_later_one(server, sche
         srun --overlap $IN sh -c ': >~/later'; wait; touch published"""
     fields = batch_fields(server, script, PARKS=parks, PYTHONPATH="/packages")
     job = Script(scheduler, server.home, "", after_save="tar c /tmp/own | cat >$TO", **fields)
-    eventually(lambda: job.has("later") and not job.status.objection.startswith("none of"))
+    eventually(lambda: job.has("later") and job.status.objection is not None)
+    eventually(lambda: not job.status.objection.startswith("none of"))
     assert job.saves(how) and b"tmp/own" in (server.home / "kept").read_bytes(), job.log
     assert not job.end().fault and not server.processes()
 
