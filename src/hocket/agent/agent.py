@@ -23,10 +23,14 @@ from hocket.agent.clock import ClockError
 from hocket.agent.connection import Busy, Connection, Door
 from hocket.agent.core.events import (
     Audit,
+    BeginHooks,
     CheckHealth,
     Disconnected,
     Event,
+    ForgetHooks,
+    Hook,
     Leave,
+    RunEpilog,
     Survivor,
     TaskId,
     TaskInstruction,
@@ -63,6 +67,7 @@ from hocket.model.messages import (
     DoorFound,
     Flows,
     Homeless,
+    Launch,
     LinksChecked,
     LogChunk,
     Measurement,
@@ -107,6 +112,16 @@ class Runner(Protocol):
         """The task's loops since the last call, if it runs and has made any."""
 
     async def read_log(self, request: ReadLog) -> LogChunk: ...
+
+
+class HookRunner(Protocol):
+    def found(self) -> dict[TaskId, Hook]: ...
+
+    async def run(
+        self, name: TaskId, hook: Hook, tell: Callable[[Event], None], launch: Launch | None = None
+    ) -> None: ...
+
+    def forget(self, name: TaskId) -> None: ...
 
 
 class StepRelay(Protocol):
@@ -154,6 +169,7 @@ class Agent:
         machine: Machine = UNMEASURED,
         relays: Sequence[Door] = (),
         use: UseMeter | None = None,
+        hooks: HookRunner | None = None,
     ) -> None:
         self._replicas = [Door(*each, tls) for each in random.sample(replicas, len(replicas))]
         self._relays = relays
@@ -174,7 +190,9 @@ class Agent:
             health_check is not None,
             ramp_up_s > 0,
             machine,
+            hooks is not None,
         )
+        self._hooks = hooks
         self._health_check = health_check
         self._group = asyncio.TaskGroup()
         self._ending = False
@@ -201,8 +219,11 @@ class Agent:
 
     async def run(self) -> NoReturn:
         """Runs until it is cancelled, which leaves the jobs running."""
+        self.state.hooks.adopt(begun := self._hooks.found() if self._hooks else {})
         self.state.adopt(await self._runner.adopt(self._handle))
         async with self._group:
+            for name, hook in begun.items():
+                self._run_hook(name, hook)
             if self._health_check:
                 self._group.create_task(self._health_check.remind(self._handle))
             if self._use:
@@ -448,6 +469,10 @@ class Agent:
             line = encode_problem(Problem("conflict", "its agent runs no steps"))
         connection.send(StepReply(ask.request, line))
 
+    def _run_hook(self, name: TaskId, hook: Hook, launch: Launch | None = None) -> None:
+        assert self._hooks
+        self._group.create_task(self._hooks.run(name, hook, self._handle, launch))
+
     def _handle(self, event: Event) -> None:
         if self._ending:  # nothing can be begun any more, and the next agent will find out
             return
@@ -465,6 +490,13 @@ class Agent:
                 case CheckHealth(accelerators):
                     assert self._health_check
                     self._group.create_task(self._health_check.run(accelerators, self._handle))
+                case BeginHooks(launch):
+                    self._run_hook(TaskId(launch.job, launch.attempt), "prolog", launch)
+                case RunEpilog(name):
+                    self._run_hook(name, "epilog")
+                case ForgetHooks(name):
+                    assert self._hooks
+                    self._hooks.forget(name)
                 case Leave(why):
                     assert self._connection
                     self._connection.close(why)

@@ -5,6 +5,7 @@ import fcntl
 import hashlib
 import logging
 import os
+import shutil
 import signal
 import ssl
 import time
@@ -26,6 +27,7 @@ from hocket.agent.executor.containers import ContainerRuntime
 from hocket.agent.executor.devices import find_devices
 from hocket.agent.executor.disk import AgentDisk, AuditFile, check_format, mark_format
 from hocket.agent.executor.disk_calls import DiskCalls
+from hocket.agent.executor.hooks import HookCommands, HookRunner
 from hocket.agent.executor.launcher import find_launcher
 from hocket.agent.executor.limits import Limits, can_guard_ports, find_limits, vacate
 from hocket.agent.executor.orders import Host, agent_tags
@@ -80,6 +82,7 @@ class AgentSettings:
     spine_addresses: Sequence[str] = ()
     health_check: HealthCheck = field(default_factory=HealthCheck)
     ramp_up_s: float = 0.0
+    hooks: HookCommands = field(default_factory=HookCommands)
 
 
 async def serve(settings: AgentSettings) -> None:
@@ -132,6 +135,7 @@ async def serve(settings: AgentSettings) -> None:
                 credentials_end_s=credentials_end_s,
             ),
             relays=relays,
+            hooks=_hook_runner(settings.hooks, host),
         )
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)
@@ -258,6 +262,14 @@ def _health_check(
     if host.devices.is_real:
         return replace(check, check_devices=partial(host.devices.check, is_idle=is_idle))
     return check if check.command else None
+
+
+def _hook_runner(commands: HookCommands, host: Host) -> HookRunner | None:
+    folder = host.table.path.with_suffix(".hooks")
+    if commands.prolog or commands.epilog:
+        return HookRunner(commands, folder, host.accounts)
+    shutil.rmtree(folder, ignore_errors=True)  # or a later agent would run stale epilogs
+    return None
 
 
 def _machine(host: Host) -> Machine:

@@ -18,6 +18,13 @@ from hocket.site.files import read_toml
 from hocket.site.identity import Identity
 from hocket.site.node_logs import start_logging
 
+Prolog = Annotated[
+    str, Option(help="A command to run before each job. If it fails, the server is drained.")
+]
+Epilog = Annotated[
+    str, Option(help="A command to run after each job. If it fails, the server is drained.")
+]
+
 
 def agent(
     site: SiteFolder = None,
@@ -98,12 +105,19 @@ def agent(
     # Name one for file systems, the network or other accelerators. See journal/bad-servers.md.
     health_check: Annotated[
         str,
-        Option(help="A command to run after jobs and at intervals. Failing drains the server."),
+        Option(help="A command to run after jobs and at intervals. While it fails, none starts."),
     ] = "",
     health_every: Annotated[float, Option(min=1, help="That interval, in seconds.")] = 60,
     health_timeout: Annotated[
         float, Option(min=1, help="After this many seconds, the check has failed.")
     ] = 30,
+    # They set a server up for each job, as NVIDIA's IMEX needs; there is no gain to measure. They
+    # are off because the commands are the site's own. See journal/a-prolog-and-an-epilog.md.
+    prolog: Prolog = "",
+    epilog: Epilog = "",
+    hook_timeout: Annotated[
+        float, Option(min=1, help="After this many seconds, a prolog or epilog has failed.")
+    ] = 300,
     ramp_up: Annotated[
         float,
         Option(
@@ -122,6 +136,7 @@ def agent(
     from hocket.agent.checks.health_check import HealthCheck
     from hocket.agent.checks.jobs_unit import require_jobs_unit
     from hocket.agent.executor.devices import LAB_VARIABLE
+    from hocket.agent.executor.hooks import HookCommands
     from hocket.agent.service import AgentSettings, serve_until_signalled
 
     require_jobs_unit()
@@ -149,9 +164,20 @@ def agent(
         spine_addresses=_ipv4_addresses(spine_addresses),
         health_check=HealthCheck(_words(health_check), health_every, health_timeout),
         ramp_up_s=ramp_up,
+        hooks=HookCommands(
+            hook_words(prolog, "prolog"), hook_words(epilog, "epilog"), hook_timeout
+        ),
     )
     start_logging(Identity.server(settings.server))
     uvloop.run(serve_until_signalled(settings))
+
+
+def hook_words(command: str, hook: str) -> list[str]:
+    """With its program looked up now, so that a mistake drains no server."""
+    from hocket.agent.executor.launcher import find_program
+
+    words = _words(command)
+    return [str(find_program(words[0], f"the {hook}")), *words[1:]] if words else []
 
 
 def _checked_address(address: str) -> str:

@@ -1,6 +1,7 @@
 """Commands that run a whole cluster on this machine."""
 
 import os
+import shlex
 import signal
 import sys
 import time
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import click
 
+from hocket.cli.agent import Epilog, Prolog, hook_words
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import note, print_table
 from hocket.cli.signatures import Option
@@ -58,6 +60,8 @@ def up(
         Path | None, Option(help="A cluster file to use in place of the options above.")
     ] = None,
     policy: Policy = "hocket",
+    prolog: Prolog = "",
+    epilog: Epilog = "",
     loopback: Loopback = False,
     detach: Annotated[bool, Option("--detach", "-d", help="Return once it is up.")] = False,
 ) -> None:
@@ -88,6 +92,8 @@ def up(
             cores=cores or 0,
             core_link_gbps=core_link_mbps and core_link_mbps / 1000,
         )
+    hooks = {"prolog": prolog, "epilog": epilog}
+    options = [f"--{hook}={shlex.join(hook_words(it, hook))}" for hook, it in hooks.items() if it]
     find_or_fetch_programs(note)
     let_go = _fork() if detach else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -95,6 +101,8 @@ def up(
     try:
         lab = Lab(shape, site_folder(site), policy=policy, loopback=loopback)
         enable_fencing(lab.site, shape)
+        for node in lab.agents:
+            node.command += options
         with lab:
             note(_welcome(lab, "" if site is None else f"export HOCKET_SITE={lab.folder}"))
             if let_go:

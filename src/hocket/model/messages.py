@@ -83,7 +83,8 @@ GANG_PORT_OFFSETS = range(300, 428)
 
 RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempts above this
 
-CheckState = Literal["awaited", "failed"]  # of a health check; only an agent's first is awaited
+# Of a health check, of which only an agent's first is awaited. Or a prolog or epilog has failed.
+CheckState = Literal["awaited", "failed", "hook"]
 StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
 Duration = Annotated[float, Meta(ge=0, le=1e10)]
@@ -265,6 +266,7 @@ class Desired(Struct, frozen=True, tag=True, gc=False):
     accelerators: int = 0  # that the cluster file gives a server, for its health check
     since: EndStamp | None = None  # after a restore, it wants the ends that were kept from here on
     first_job: int = 0  # and the submissions of the jobs from this number on
+    noted_hook: str = ""  # the `Status.problem` of a failed hook, for which it has been drained
 
 
 class PeerList(Struct, frozen=True, tag=True, gc=False):
@@ -481,6 +483,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()
     check: CheckState | None = None  # if that is its `problem`
     age_s: Duration = 0.0  # for so long a relay and a replica have held it; see `held_for`
+    refused_job: Line = ""  # whose failed prolog is its `problem`
 
     def held_for(self, seconds: float) -> "Status":
         """Its tasks' times are as of when the agent sent it, so whoever keeps it says how long."""

@@ -34,6 +34,8 @@ def dated_key(date_s: float) -> str:
 def check_in(problem: str):
     if problem.startswith(FAILED_CHECK):
         return "failed"
+    if problem.startswith(("the prolog ", "the epilog ")):
+        return "hook"
     return "awaited" if problem == NOT_CHECKED_YET else None
 
 

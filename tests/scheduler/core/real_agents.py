@@ -23,6 +23,8 @@ TOLD = Exit("exited", 143, cut_short="told")
 class Site(Driver):
     """Agents that are `away` hear and say nothing. A task that is told to stop ends at once."""
 
+    runs_hooks = False
+
     def __init__(self, cluster=FOUR_SERVERS):
         super().__init__(cluster)
         self.keys = PUBLIC_KEYS
@@ -41,7 +43,9 @@ class Site(Driver):
         """On a machine with an empty disk."""
         self.alive = {each: at_s for each, at_s in self.alive.items() if each[0] != number}
         boot = f"at{len(self.entries)}"
-        self.agents[number] = AgentState(boot, f"host{number}", 9000, launch_table=boot)
+        self.agents[number] = AgentState(
+            boot, f"host{number}", 9000, launch_table=boot, runs_hooks=self.runs_hooks
+        )
         self.statuses.pop(number, None)
 
     def reboot(self, number):
@@ -118,19 +122,22 @@ class Site(Driver):
         orders = self.agents[number].handle(event)
         self.statuses.update((number, order) for order in orders if isinstance(order, Status))
         for order in orders:
-            match order:
-                case events.StartTask(launch):
-                    name = TaskId(launch.job, launch.attempt)
-                    assert (number, name) not in self.starts, "P2: a task started twice"
-                    self.starts.append((number, name))
-                    self.alive[number, name] = self.date_s
-                    self._handle(number, events.TaskStarted(name, Lifetime(self.date_s)))
-                case events.StopTask(name, _, save):
-                    saved = replace(OK, save="in_time", checkpoint_changed=True)
-                    self._end(number, name, saved if save else TOLD)
-                case events.PrepareStop(name, stop):
-                    self._handle(number, events.TaskAnswered(name, stop, ""))
+            self._obey(number, order)
         self.agents[number].validate()
+
+    def _obey(self, number, order):
+        match order:
+            case events.StartTask(launch):
+                name = TaskId(launch.job, launch.attempt)
+                assert (number, name) not in self.starts, "P2: a task started twice"
+                self.starts.append((number, name))
+                self.alive[number, name] = self.date_s
+                self._handle(number, events.TaskStarted(name, Lifetime(self.date_s)))
+            case events.StopTask(name, _, save):
+                saved = replace(OK, save="in_time", checkpoint_changed=True)
+                self._end(number, name, saved if save else TOLD)
+            case events.PrepareStop(name, stop):
+                self._handle(number, events.TaskAnswered(name, stop, ""))
 
     def _end(self, number, name, end):
         lifetime = Lifetime(self.alive.pop((number, name)), self.date_s)

@@ -56,6 +56,8 @@ def test_no_job_is_stranded(seed, monkeypatch):
     state = site.state
     for number, server in enumerate(state.servers):
         site.do(*(c.ClosePowerOrder(number, order) for order in server.power_orders))
+        if (server.drained or "").startswith(("the prolog", "the epilog")):
+            site.do(c.Drain(number, None))
     site.hand_over_to_the_planner()
     for _ in range(500):
         site.now_s += 10

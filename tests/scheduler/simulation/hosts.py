@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.commands import Reported
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from hocket.scheduler.replica import Replica
 from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.hooks import FakeHooks
 from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
 
@@ -119,6 +120,7 @@ class Host:
         self.disk: dict[TaskId, Survivor] = {}
         self._table: dict[TaskId, Survivor] = {}  # the tasks that have begun since the power came
         self._power_cuts = 0
+        self.hooks: FakeHooks | None = None
         self._kept_ends: list[events.KeptEnd] = []
         self.is_on, self.off_s = False, math.inf
         self._checks = checks
@@ -133,7 +135,9 @@ class Host:
             return
         self.is_on, self.off_s = True, math.inf
         boot = f"{self._random.getrandbits(64):x}"
-        self.agent = AgentState(boot, self.name, 29_500, f"table {self._power_cuts}")
+        self.agent = AgentState(
+            boot, self.name, 29_500, f"table {self._power_cuts}", runs_hooks=bool(self.hooks)
+        )
         self._checks.agents[self.number] = self.agent.incarnation
         found = {
             name: replace(record, exit=record.exit or Exit("lost"))
@@ -143,6 +147,8 @@ class Host:
             found[name] = process.record(name, Lifetime(process.began_s))
         self.agent.adopt(found.values())
         self.agent.kept_ends.keep(self._kept_ends)
+        if self.hooks:
+            self.hooks.hand_to_a_new_agent()
 
     def crash_agent(self) -> None:
         if self._link and self.network.timeline.chance(0.7):
@@ -154,6 +160,8 @@ class Host:
         self.agent = self._link = None
         self._checks.agents.pop(self.number, None)
         self._table.clear()
+        if self.hooks:
+            self.hooks.runs.clear()
         self._power_cuts += 1
         self.is_on, self.off_s = False, min(self.off_s, self.loop.time())
         for name in list(self.processes):
@@ -209,6 +217,8 @@ class Host:
         if (agent := self.agent) is None:
             return
         for instruction in agent.handle(event):
+            if self.hooks:
+                self.hooks.obey(instruction)
             match instruction:
                 case events.Audit():
                     self._checks.audited(self.number, instruction)

@@ -7,6 +7,8 @@ from msgspec import Struct
 from hocket.model.messages import Desired, Exit, Launch, Meeting, NewEpoch, PlacedPart, Pong, Status
 from hocket.model.plan import Turns
 
+Hook = Literal["prolog", "epilog"]
+
 
 class TaskId(NamedTuple):
     """One server's part of one attempt of a job, however many processes that is."""
@@ -157,7 +159,12 @@ class HealthChecked(Struct, frozen=True):
     failure: str  # what the check printed; empty if it passed
 
 
-HealthEvent = HealthCheckDue | HealthChecked
+class HookEnded(Struct, frozen=True):
+    task: TaskId
+    failure: str = ""  # empty if it passed
+
+
+HealthEvent = HealthCheckDue | HealthChecked | HookEnded
 StopEvent = TaskAnswered | TaskObjects | TaskWarns | TaskTimes | TaskHeld | TaskTookLimit
 TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
@@ -257,6 +264,20 @@ class CheckHealth(Struct, frozen=True):
     accelerators: int  # that the server should have
 
 
+class BeginHooks(Struct, frozen=True):
+    """Run its prolog, and keep what its epilog will need. The answer is `HookEnded`."""
+
+    launch: Launch
+
+
+class RunEpilog(Struct, frozen=True):
+    task: TaskId
+
+
+class ForgetHooks(Struct, frozen=True):
+    task: TaskId
+
+
 class Leave(Struct, frozen=True):
     """Close this connection, and try another replica."""
 
@@ -300,4 +321,5 @@ TaskInstruction = (
     | StopTask
     | ForgetTask
 )
-Instruction = TaskInstruction | CheckHealth | Status | Leave | Audit  # a status is to be sent
+CheckInstruction = CheckHealth | BeginHooks | RunEpilog | ForgetHooks
+Instruction = TaskInstruction | CheckInstruction | Status | Leave | Audit  # a status is to be sent

@@ -32,6 +32,7 @@ from hocket.agent.core.events import (
     Event,
     ForgetTask,
     GiveUpOnPeers,
+    HookEnded,
     Instruction,
     KeepTicket,
     KeptEnd,
@@ -63,6 +64,7 @@ from hocket.agent.core.events import (
     Unready,
 )
 from hocket.agent.core.health import Health
+from hocket.agent.core.hooks import Hooks
 from hocket.agent.core.kept_ends import KeptEnds
 from hocket.agent.core.ramp_up import RampUp
 from hocket.model.messages import (
@@ -180,6 +182,7 @@ class AgentState:
         checks_health: bool = False,
         ramps_up: bool = False,
         machine: Machine = UNMEASURED,
+        runs_hooks: bool = False,
     ) -> None:
         """`boot` must be random, and never the same for two runs of an agent."""
         self.epoch = 0
@@ -193,6 +196,7 @@ class AgentState:
         self._unready = self._unaccounted = ""
         self._lacks_a_gpu = self._is_shutting_down = False
         self._health = Health(checks_health)
+        self.hooks = Hooks(runs_hooks)
         self._ramp_ups = RampUp(ramps_up), RampUp(ramps_up)  # for trainings, and for CPU jobs
         self._desired: Desired | None = None  # the last accepted by this incarnation
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
@@ -266,6 +270,8 @@ class AgentState:
                 self._unready, self._lacks_a_gpu = why, lacks_a_gpu
             case Unaccounted(what):
                 self._unaccounted = what
+            case HookEnded():
+                self.hooks.hear(event)
         if self._desired is not None:
             instructions += self._reconcile(self._desired)
             if self._health.begin_check():
@@ -391,6 +397,18 @@ class AgentState:
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
                 task.called_off = True
                 yield CallOffStart(name)
+
+        def is_over(name: TaskId) -> bool:
+            if task := self._tasks.get(name):
+                return task.exit is not None
+            return name not in launches or launches[name].stop
+
+        yield from self.hooks.clear_up(desired.noted_hook, is_over, self._health.holds_back)
+        yield from self._start_what_may(desired, launches)
+
+    def _start_what_may(
+        self, desired: Desired, launches: dict[TaskId, Launch]
+    ) -> Iterator[Instruction]:
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
@@ -402,8 +420,10 @@ class AgentState:
             elif ramp_up.hands_back and is_alone:
                 self._tasks[name] = _Task(launch.places, launch.version, HANDED_BACK)
                 yield self._audit(desired, [launch], HANDED_BACK.detail)
-            elif not launch.standby and self._may_start(launch):
-                if is_alone and not ramp_up.admit(name):
+            elif not self.hooks.has_passed(name):
+                yield from self.hooks.prepare(name, launch) if self._has_room(launch) else ()
+            elif not launch.standby and self._has_room(launch):
+                if is_alone and (self.hooks.is_clearing or not ramp_up.admit(name)):
                     continue
                 self._tasks[name] = _Task(
                     launch.places,
@@ -481,7 +501,10 @@ class AgentState:
             if stop:
                 yield PrepareStop(name, stop)
 
-    def _may_start(self, launch: Launch) -> bool:
+    def _is_ready(self, launch: Launch) -> bool:
+        return self.hooks.has_passed(TaskId(launch.job, launch.attempt)) and self._has_room(launch)
+
+    def _has_room(self, launch: Launch) -> bool:
         return not self._health.problem and all(
             task.exit or (name.job != launch.job and set(task.slots).isdisjoint(launch.places))
             for name, task in self._tasks.items()
@@ -536,8 +559,11 @@ class AgentState:
             released=() if self.registered else tuple(self._released),
             untold_attempt=0 if self.registered else self._untold_attempt,
             machine=UNMEASURED if self.registered else self._machine,
-            ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._may_start(it)),
+            ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._is_ready(it)),
         )
+        if self.hooks.problem and not self._unaccounted:
+            status = replace(status, problem=self.hooks.problem, check="hook")
+            status = replace(status, refused_job=self.hooks.refused_job)
         if not self.registered:
             status = self._with_tickets(status)
         if status == self._sent:

@@ -39,7 +39,7 @@ def _what_ends_it(job: JobDetail) -> Iterator[str]:
     release = f"`hocket release {job.job}`"
     if job.cannot_be_released:
         yield f"It cannot be released a second time: `hocket cancel {job.job}`, and submit it anew."
-    elif "restore" in job.holds or "revocation" in job.holds:
+    elif {"restore", "revocation", "prolog"} & {*job.holds}:
         yield f"An operator decides, with {release} or `hocket cancel {job.job}`."
     elif "key" in job.holds:
         yield (

@@ -12,7 +12,7 @@ import { card, empty, facts, heading, jobBadge, jobLink, jobTime, legend, table,
 const CIRCLES = 3;
 const HOLDERS = {
   user: "its user", operator: "an operator", restore: "a restore", revocation: "a revocation",
-  key: "a missing key",
+  key: "a missing key", prolog: "failed prologs",
 };
 const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
 

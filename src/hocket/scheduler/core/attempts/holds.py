@@ -6,6 +6,7 @@ A job is held for any of these, and is queued when none is left:
     a hold by an operator    until an operator does
     a restore                until an operator does, since it may have run: see `recovery`
     a revocation             until an operator does: see `revocations`
+    prologs that failed      until an operator does, or one job could drain every server in turn
     a key that is lacking    until the leader has it: see `keys_at_hand`
     its `dependencies`       until those jobs have ended
     its array                until `arrays` lets it in
@@ -27,6 +28,7 @@ from hocket.scheduler.core.state.plans import without_plan
 from hocket.scheduler.core.state.state import State
 
 REVOKED = "the credentials that submitted it were revoked"
+MOST_FAILED_PROLOGS = 3  # attempts in a row
 
 
 def hold(state: State, job: Job, why: Hold | None) -> Job:
@@ -78,6 +80,9 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
     if elements.lacking_key(state, job):
         hold(state, job, "key")
         return
+    if job.backoff.failed_prologs >= MOST_FAILED_PROLOGS:
+        hold(state, job.with_backoff(failed_prologs=0), "prolog")
+        return
     job = resources.with_fewest_slots(state, job)
     job = replace(without_plan(job), reason="", revised=state.ledger.position)
     move(state, job, event, sentence)
@@ -102,6 +107,8 @@ def why_held(state: State, job: Job) -> str:
 def _why(state: State, job: Job, why: Hold) -> str:
     if why == "revocation":
         return REVOKED
+    if why == "prolog":
+        return f"its prolog failed in {MOST_FAILED_PROLOGS} attempts in a row"
     if why == "key":
         name = elements.lacking_key(state, job)
         return f"its environment is sealed with the key {name}, which the replicas lack"

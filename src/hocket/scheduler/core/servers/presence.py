@@ -30,7 +30,7 @@ from hocket.scheduler.core.attempts import (
     task_warnings,
     tasks,
 )
-from hocket.scheduler.core.servers import replaced_machines
+from hocket.scheduler.core.servers import failed_hooks, replaced_machines
 from hocket.scheduler.core.servers.launches import launch_of
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import (
@@ -56,12 +56,11 @@ def desired(state: State, number: int, keys: Keys = PUBLIC_KEYS) -> Desired:
     server, ledger = state.servers[number], state.ledger
     launches = tuple(launch_of(state, task, keys) for task in server.tasks)
     spared = tuple(job for job in server.spared if _may_finish(state, job))
-    stamp, width = (
-        (ledger.epoch, ledger.position),
-        ledger.cluster.pool_of(number).accelerators_per_server,
-    )
-    gap = (server.gap.since, server.gap.first_job) if server.gap else (None, 0)
-    return Desired(*stamp, number, server.incarnation, launches, spared, width, *gap)
+    width = ledger.cluster.pool_of(number).accelerators_per_server
+    since, first_job = (server.gap.since, server.gap.first_job) if server.gap else (None, 0)
+    noted_hook = server.problem if server.check == "hook" else ""
+    stamp = ledger.epoch, ledger.position, number, server.incarnation
+    return Desired(*stamp, launches, spared, width, since, first_job, noted_hook)
 
 
 def _may_finish(state: State, job_id: str) -> bool:
@@ -105,7 +104,8 @@ def lacks_a_gone_peer(state: State, launch: Launch) -> bool:
 def may_lack_orders(state: State, server: Server, status: Status) -> bool:
     """Whether an agent with this status may be kept waiting, if it has missed its last orders."""
     is_registered = status.incarnation == status.replaces == server.incarnation
-    if not is_registered or status.ready or len(status.tasks) != len(server.tasks):
+    is_waiting = status.ready or status.check == "hook"
+    if not is_registered or is_waiting or len(status.tasks) != len(server.tasks):
         return True
     for task, seen in pair(server, status):
         attempt = (job := state.jobs[task.job]).latest
@@ -196,6 +196,8 @@ def report(state: State, command: Reported) -> None:
         elif booted and (state.row_of(task).started or not lists_all_begun):
             measuring.note_unmeasured_end(state, task, tasks.NOT_FOUND, before)
             tasks.not_found(state, task, was_unheard)
+    if status.check == "hook" and status.problem != before.problem:
+        failed_hooks.take_out(state, number, status)
     standby.note_readiness(state, number, status)
 
 

@@ -1,0 +1,81 @@
+"""When the site's prolog and epilog run, and what waits for them. No I/O and no clock.
+
+A launch's prolog runs once its slots are free, and the launch is neither ready nor started until
+that has passed. So a job of several servers is still on standby, and can be withdrawn. Every prolog
+is followed by one epilog, whether or not the task began.
+
+A task's exit is reported without waiting for the epilog, which therefore changes no outcome. The
+next launch waits here instead: no prolog begins while an epilog runs or is due.
+
+A failure is the server's problem until a `Desired` repeats it. By then the log has drained the
+server, and has withdrawn the launches that were waiting: see `scheduler.core.servers.failed_hooks`.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from typing import Literal
+
+from hocket.agent.core.events import BeginHooks, ForgetHooks, Hook, HookEnded, RunEpilog, TaskId
+from hocket.model.messages import Launch
+from hocket.model.spec import as_line
+
+Stage = Hook | Literal["passed", "refused", "done"]  # a hook runs, or what has followed it
+
+
+class Hooks:
+    def __init__(self, enabled: bool) -> None:
+        self.is_clearing = False  # an epilog runs or is due
+        self._enabled = enabled
+        self._stages: dict[TaskId, Stage] = {}
+        self._failures: dict[TaskId, str] = {}  # that the log has yet to note, the oldest first
+
+    def adopt(self, latest: Mapping[TaskId, Hook]) -> None:
+        """The hooks that an earlier agent began last. A `HookEnded` is to follow for each."""
+        self._stages.update(latest)
+
+    def hear(self, event: HookEnded) -> None:
+        name, hook = event.task, self._stages[event.task]
+        self._stages[name] = (
+            "done" if hook == "epilog" else "refused" if event.failure else "passed"
+        )
+        if event.failure:
+            self._failures[name] = as_line(f"the {hook} of {name}, failed: {event.failure}")
+
+    @property
+    def problem(self) -> str:
+        return next(iter(self._failures.values()), "")
+
+    @property
+    def refused_job(self) -> str:
+        """The job whose prolog is the `problem`, if it is one."""
+        name = next(iter(self._failures), None)
+        return name.job if name and self._stages[name] == "refused" else ""
+
+    def has_passed(self, name: TaskId) -> bool:
+        return not self._enabled or self._stages.get(name) == "passed"
+
+    def prepare(self, name: TaskId, launch: Launch) -> Iterator[BeginHooks]:
+        """For a launch whose slots are free."""
+        if self._enabled and not self.is_clearing and name not in self._stages:
+            self._stages[name] = "prolog"
+            yield BeginHooks(launch)
+
+    def clear_up(
+        self, noted: str, is_over: Callable[[TaskId], bool], is_awaited: Callable[[TaskId], bool]
+    ) -> Iterator[RunEpilog | ForgetHooks]:
+        """An epilog waits for the health check, which is to see the server as the task left it."""
+        self._failures = {name: text for name, text in self._failures.items() if text != noted}
+        for name, stage in list(self._stages.items()):
+            if name in self._failures:
+                continue
+            if stage == "done":
+                del self._stages[name]
+                yield ForgetHooks(name)
+            elif stage == "refused" or (
+                stage == "passed" and is_over(name) and not is_awaited(name)
+            ):
+                self._stages[name] = "epilog"
+                yield RunEpilog(name)
+        self.is_clearing = any(
+            stage not in ("prolog", "passed") or is_over(name)
+            for name, stage in self._stages.items()
+        )
