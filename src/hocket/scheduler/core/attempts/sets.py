@@ -39,6 +39,9 @@ def settle(state: State) -> None:
         job = state.jobs[changed.popitem()[0]]
         if job.is_finished or job.cancelled:
             _after_an_end(state, job)
+        elif _is_restored(job):  # the log may have heard of another's end before it knew this part
+            for other in filter(_has_ended_its_set, parts.of(state, job)):
+                _after_an_end(state, other)
         own = [it for it in parts.unfinished(state, job) if it.starts_with and _goes_on(it)]
         for each in own:  # this look serves them all
             changed.pop(each.id, None)
@@ -55,14 +58,18 @@ def _has_begun(job: Job) -> bool:
     return job.is_placed and not job.latest.standby
 
 
+def _is_restored(job: Job) -> bool:
+    return job.restored or job.may_have_run
+
+
 def _has_run(job: Job) -> bool:
     return job.latest.closed is not None and not job.latest.never_ran
 
 
 def _after_an_end(state: State, job: Job) -> None:
     others = [it for it in parts.unfinished(state, job) if it.id != job.id and _goes_on(it)]
-    end: End = "cancel" if job.cancelled else "fail" if job.state == "failed" else "succeed"
-    if _ends_its_set(job, end, others):
+    end = _end_of(job)
+    if _has_ended_its_set(job) or (end == "cancel" and _is_called_off(job, others)):
         _end(state, others, end, f"part {parts.label(job)} of its set {_DONE[end]}")
         return
     for other in others:
@@ -70,21 +77,31 @@ def _after_an_end(state: State, job: Job) -> None:
             state.put_job(other.with_backoff(starts_with=len(others)))
 
 
-def _ends_its_set(job: Job, end: End, others: list[Job]) -> bool:
-    spec = job.spec
+def _end_of(job: Job) -> End:
+    return "cancel" if job.cancelled else "fail" if job.state == "failed" else "succeed"
+
+
+def _has_ended_its_set(job: Job) -> bool:
+    """Whatever the other parts are doing."""
+    spec, has_failed = job.spec, _end_of(job) == "fail" and not job.set_end
     assert spec.part
-    if end == "cancel":
-        has_left = any(it.starts_with < job.starts_with for it in others)  # as it was cancelled
-        return bool(spec.batch and parts.is_first(job)) or not (
-            has_left or any(map(_has_begun, others))
-        )
-    if spec.batch:
-        return parts.is_first(job) or (end == "fail" and job.stop_cause != "time_limit")
-    return end == "fail" and not spec.part.fail_apart
+    if spec.batch and parts.is_first(job):
+        return job.is_finished or job.cancelled
+    return has_failed and (
+        job.stop_cause != "time_limit" if spec.batch else not spec.part.fail_apart
+    )
+
+
+def _is_called_off(cancelled: Job, others: list[Job]) -> bool:
+    """Whether the set had yet to start, which a restore may have left unknown."""
+    has_left = any(it.starts_with < cancelled.starts_with for it in others)  # as it was cancelled
+    return not (has_left or any(_has_begun(it) or _is_restored(it) for it in others))
 
 
 def _end(state: State, own: list[Job], end: End, reason: str) -> None:
     for job in own:
+        if end != "cancel" and job.may_have_run and state.why_it_may_run(job.id):
+            continue  # until it is adopted, or known to run nowhere
         if end == "cancel" or not _has_begun(job):
             lifecycle.cancel(state, job, reason)
         else:

@@ -34,6 +34,7 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         job.limit_used_s,
         totals.accelerator_s + totals.core_s,
         job.backoff.is_owed_time,
+        job.set_end,
     )
 
 

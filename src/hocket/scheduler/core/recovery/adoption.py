@@ -92,6 +92,8 @@ def advance(state: State) -> None:
 def _end_held(state: State, job_ids: Iterable[str]) -> None:
     """Ends those of these held jobs that had only to be known to run nowhere."""
     for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
+        if job.spec.part:  # its set may have ended while it was in doubt
+            state.changes.parts[job.id] = None
         if job.cancelled:
             if not state.why_it_may_run(job.id):
                 was_ended_so = job.stop_cause == "cancellation"
@@ -114,6 +116,7 @@ def give_orders(state: State, job: Job, ticket: Ticket) -> None:
     if not (more := [StopOrder(*each) for each in lacking.items()]):
         return
     job = job.with_attempt(orders=(*job.latest.orders, *more))
+    job = job.with_backoff(set_end=job.set_end or ticket.set_end)
     job = replace(job, cancelled=job.cancelled or bool(job.latest.order("cancellation")))
     orders.put_job(state, judge(state, job))
 
@@ -137,7 +140,7 @@ def _try(state: State, job_id: str) -> None:
         return
     ticket = found.ticket
     placement = Placement(unpacked(ticket.servers), ticket.slots)
-    if (number := _awaited(state, found, placement)) is not None:
+    if (number := _awaited(state, job, found, placement)) is not None:
         state.put_job(job.with_recovered(found=replace(found, awaits=number)))
         if ticket.gang_port and placement.servers[0] < len(state.servers):
             gang_ports.keep(state, job.id, placement.servers[0])
@@ -147,9 +150,13 @@ def _try(state: State, job_id: str) -> None:
         state.put_job(job.with_recovered(found=None))
 
 
-def _awaited(state: State, found: Found, placement: Placement) -> int | None:
-    """A CPU job's seat on a server is known only from there."""
-    may_go_ahead = _lives(found) and placement.slots
+def _awaited(state: State, job: Job, found: Found, placement: Placement) -> int | None:
+    """A CPU job's seat on a server is known only from there.
+
+    With `--no-kill`, only the first server can say whether the loss of another ends the job.
+    """
+    knows_enough = not job.spec.outlives_servers or placement.servers[0] in found.sightings
+    may_go_ahead = _lives(found) and placement.slots and knows_enough
     for number in placement.servers:
         if number >= len(state.servers):
             return number
@@ -190,6 +197,10 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     job = replace(job, history=tuple(sorted((*job.history, placed), key=attrgetter("at_s"))))
     job = move(state, job, "place", f"has attempt {attempt.number} back, which a restore forgot")
     give_orders(state, job, ticket)
+    first = found.sightings.get(placement.servers[0])
+    if job.spec.outlives_servers and first and _ran(first.task.exit):
+        # Its script begins last, so even a task that has since been lost had started.
+        tasks.started(state, *(_task(state, job, number) for number in placement.servers))
     longest = max(found.sightings.values(), key=lambda each: each.task.ran_s or 0.0)
     missing = [n for n in placement.servers if not _take_over(state, job, n, found)]
     for number in missing:
@@ -197,6 +208,10 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
             _note_missing(state, job, number, longest)
     if state.jobs[job.id].is_placed:
         _release_what_is_gone(state, placement)
+
+
+def _ran(end: Exit | None) -> bool:
+    return end is None or end.cause in ("exited", "time_limit")
 
 
 def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:

@@ -12,6 +12,7 @@ Agents keep tickets across upgrades, so a field may be added to either, but neve
 import zlib
 from functools import lru_cache
 from itertools import accumulate, pairwise
+from typing import Literal
 
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
@@ -52,6 +53,7 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     limit_used_s: float = 0.0
     charged_s: float = 0.0
     is_owed_time: bool = False
+    set_end: Literal["succeed", "fail"] | None = None  # what an order from its set means
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -1,0 +1,98 @@
+"""A restore leaves parts, and scripts with `--no-kill`, as they were, whoever reports first."""
+
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit
+from hocket.model.spec import new_key
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
+from tests.scheduler.core.real_agents import Site
+from tests.scheduler.core.test_sets import CRASH, OK, ONE, SCRIPT, place, states, submission
+
+LIMIT, CANCEL = Exit("time_limit"), None
+ENDS = [
+    [],
+    [("2", CANCEL)],
+    [("1", OK)],
+    [("1", CRASH)],
+    [("2", LIMIT)],
+    [("2", CANCEL), ("1", OK)],
+]
+OF_COMMANDS = [[("2", OK)], [("2", CRASH)], [("1", OK), ("2", CRASH)]]
+CASES = [(kind, ends) for kind in ("together", "apart") for ends in ENDS + OF_COMMANDS]
+CASES += [("hetjob", ends) for ends in ENDS]
+
+
+def started_set(kind):
+    site = Site()
+    backups = {"absent": site.back_up()}
+    specs = [SCRIPT if kind == "hetjob" else ONE] * 2
+    site.do(submission(*specs, fail_apart=kind == "apart", key=new_key(0)))
+    backups["waiting"] = site.back_up()
+    place(site, (0,), (1,))
+    site.settle()
+    backups["running"] = site.back_up()
+    site.wait(50)
+    return site, backups
+
+
+@pytest.mark.parametrize("first", [0, 1])
+@pytest.mark.parametrize("moment", ["absent", "waiting", "running"])
+@pytest.mark.parametrize(("kind", "ends"), CASES)
+def test_each_part_goes_on_or_has_ended_as_before(kind, ends, moment, first):
+    site, backups = started_set(kind)
+    for job, end in ends:
+        site.end(job, end) if end else site.do(commands.Cancel(job, "alice"))
+        site.settle()
+        site.wait(5)
+    before, alive = states(site), set(site.alive)
+    site.restore(backups[moment], away=range(4))
+    for numbers in [first], [1 - first], [2, 3]:
+        site.hear(*numbers)
+    if (kind, ends) == ("hetjob", [("1", CRASH)]) and moment != "absent":
+        before[0] = "held"  # as any script that may have been requeued
+    assert ([site.state_of(job) for job in "12"], set(site.alive)) == (before, alive)
+
+
+@pytest.mark.parametrize("first", [0, 1])
+@pytest.mark.parametrize("moment", ["absent", "waiting", "running"])
+def test_a_part_that_had_not_heard_of_another_s_failure_is_ended(moment, first):
+    site, backups = started_set("together")
+    site.away = {0}
+    site.end("2", CRASH)
+    site.restore(backups[moment], away=range(4))
+    for numbers in [first], [1 - first], [2, 3]:
+        site.hear(*numbers)
+    assert ([site.state_of(job) for job in "12"], site.alive) == (["failed"] * 2, {})
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+@pytest.mark.parametrize("moment", ["absent", "waiting", "running", "lost"])
+@pytest.mark.parametrize("loss", ["rebooted", "came back empty", "fenced"])
+def test_a_script_that_has_lost_a_server_goes_on(loss, moment, order):
+    site = Site()
+    backups = {"absent": site.back_up()}
+    spec = replace(SCRIPT, accelerators=24, batch=replace(SCRIPT.batch, no_kill=True))
+    job = site.submit(spec, new_key(0))
+    backups["waiting"] = site.back_up()
+    site.launch(job, 0, 1, 2)
+    backups["running"] = site.back_up()
+    site.wait(50)
+    if loss == "fenced":
+        site.alive = {place: task for place, task in site.alive.items() if place[0] != 2}
+        site.fence(2)
+    elif loss == "came back empty":
+        site.boot(2)
+        site.settle()
+    else:
+        site.end(job, Exit("lost"), on=2)
+    backups["lost"] = site.back_up()
+    site.wait(20)
+    site.restore(backups[moment], away=range(4))
+    for number in *order, 3:
+        site.fence(2) if (number, loss) == (2, "fenced") else site.hear(number)
+    assert (site.state_of(job), sorted(number for number, _ in site.alive)) == ("running", [0, 1])
+    assert [it.lost_peers for it in desired(site.state, 0).launches] == [(2,)]
