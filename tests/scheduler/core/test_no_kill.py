@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK
 
 SCRIPT = JobSpec(("script",), 24, process_per="job", batch=Batch("srun train", no_kill=True))
@@ -34,7 +33,6 @@ def test_it_still_needs_its_first_server_and_all_if_it_saves(site, spec, server)
     assert site.state.jobs[name].stop_cause == "failure"
 
 
-@known_bug("the loss that ended it is no longer counted once its script is known to have begun")
 def test_a_loss_just_before_its_start_was_heard_stays_the_reason(site):
     site.place(name := site.submit(SCRIPT), 0, 1, 2)
     site.ready(name, 0, 1, 2)
@@ -44,5 +42,4 @@ def test_a_loss_just_before_its_start_was_heard_stays_the_reason(site):
     assert site.state.jobs[name].stop_cause == "failure"
     site.report(0, name, Exit("exited", 143, cut_short="told"))
     site.report(1, name, OK)
-    with the_bug():
-        assert "server2" in site.state.jobs[name].reason
+    assert "server2" in site.state.jobs[name].reason

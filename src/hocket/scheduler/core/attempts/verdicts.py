@@ -91,8 +91,14 @@ def ended_tasks(job: Job, node_ranks: Iterable[int]) -> list[EndedTask]:
     """Those of these tasks of the job's latest attempt that are gone."""
     context, rows = _context(job, finished_command(job)), job.latest.rows
     of_others = context._replace(may_be_lost=True) if goes_on_without_others(job) else context
+    needed = rows[0].server, job.latest.outcome.lost  # a loss that has stopped the job stays why
     return [
-        EndedTask(node_rank, row, row.exit, _verdict(of_others if node_rank else context, row.exit))
+        EndedTask(
+            node_rank,
+            row,
+            row.exit,
+            _verdict(context if row.server in needed else of_others, row.exit),
+        )
         for node_rank in node_ranks
         if (row := rows[node_rank]).exit
     ]
