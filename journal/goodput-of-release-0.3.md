@@ -1,7 +1,7 @@
 # The goodput of release 0.3
 
 All runs are of 7ab87fb0, at the usual stride of 8, and 32 under faults. The only later changes of the source are in the store and in `srun`, which no simulation uses.
-Some baselines ran at 22aab3e5, with the same policies. [The manual](../docs/results.md) has the means. Pairs are without stops, and with.
+Some baselines ran at 22aab3e5, with the same policies. The means are [below](#the-means). Pairs are without stops, and with.
 
 | | result | aim |
 | --- | --- | --- |
@@ -26,3 +26,28 @@ With stops, Hocket loses 0.28 of what tuned Slurm loses on pods, 0.53 under faul
 1.8 points are the limit's own, and without those it is 0.45.
 
 For want of processor time, these were not run: Slurm's settings on the held-out sites and on pods, and any site with its flows unseen.
+
+## The means
+
+The manual gave this table until 0.5. Rows 1, 3 and 6 are medians of three seeds, the last row has four seeds, and the rest have one.
+The row with pods has an independent simulator's tuned Slurm, and three prices were chosen on those sites.
+
+| site | best-fit | tuned Slurm (with stops) | Hocket | with stops |
+| --- | --- | --- | --- | --- |
+| four workloads on 3,000 servers behind 4 to 1 links | 84.3% | 98.2% (98.3%) | 98.2% | 98.9% |
+| the same without levers | 84.3% | 96.1% (96.3%) | 96.8% | 98.1% |
+| 36 varied sites, tuned on | 86.7% | 92.8% (93.4%) | 94.9% | 96.0% |
+| the same without levers | 86.7% | 89.4% (90.1%) | 93.0% | 94.4% |
+| 36 others, never tuned on | 74.8% | not run | 82.9% | 84.8% |
+| 16 sites with pods, without levers | 91.1% | 93.4% (93.4%) | 97.3% | 98.1% |
+| 3,000 servers under faults, with four huge jobs, without levers | 88.4% | 88.4% | | 93.9% |
+
+It also gave these figures in real bytes, which were measured at various commits.
+
+| what | result | command |
+| --- | --- | --- |
+| PyTorch jobs that report their traffic, with flows unseen | a recipe's second run is 1.5 to 1.7 times faster than under best-fit, and turns gain 1.01 to 1.05 | `bench/run mesh` |
+| PyTorch jobs on pods with a thin core | knowing the pods gains 1.3 to 1.4 in an order of arrival chosen to show it, as it does for best-fit; turns on a core link gain 1.07 if compute times differ by 3 to 6%, and equal jobs can lose | `bench/run pods` |
+| a stream of jobs on 42 servers, nothing declared | without levers, goodput 92 to 96%, against 87 to 95% for Slurm's `--switches`, which was ahead in 2 of 5 runs; the simulator was within 2.1 points, and with them 0.5 to 4.0 in three runs | `bench/run stream` |
+| jobs that must share links on the kernel's ECMP | choosing spines makes the mean loop 1.3 to 1.6 times shorter, and timing 1.03 to 1.11 | `bench/run ecmp` |
+| two real PyTorch jobs | timed, the mean step is 1.05 to 1.10 times shorter (median 1.09), and the 99th percentile about 4% longer (23% at worst) | `bench/run torch` |
