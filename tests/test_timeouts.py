@@ -1,4 +1,4 @@
-"""Timeouts are where docs/architecture.md says that they are."""
+"""Timeouts are where CONTRIBUTING.md says that they are."""
 
 import re
 from pathlib import Path

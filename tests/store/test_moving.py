@@ -21,7 +21,7 @@ from tests.store.members import Members, running_members
 
 
 def issue_for(members: Members, replicas: Sequence[ReplicaAddress]) -> None:
-    """Step 5 of the runbook's move."""
+    """Steps 5 and 6 of the runbook's move."""
     members.site = structs.replace(members.site, replicas=tuple(replicas))
     issue(members.site, map(Identity.replica, members.all))
 
