@@ -89,6 +89,11 @@ link_daemons = for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name 
 		cd $@.new && rm usr/lib/*/libmariadb.so.* && $(link_daemons) ) >/dev/null && mv $@.new $@ || \
 		echo "apt-get has no newer Slurm, so the comparison with it is skipped"
 
+# Only unpacked too, so that no service starts.
+.venv/prometheus: | .venv/ready
+	@( $(call unpack,prometheus) ) >/dev/null 2>&1 && mv $@.new $@ || \
+		echo "apt-get has no Prometheus, so the test of the dashboard is skipped"
+
 # Debian has no Apptainer, and conda-forge has.
 .venv/apptainer: | .venv/ready
 	@micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge apptainer >/dev/null || \
@@ -100,7 +105,7 @@ link_daemons = for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name 
 		$@/bin/pip install --quiet --constraint requirements.lock msgspec pyyaml click cryptography uvloop psutil || \
 		{ rm -rf $@; echo "micromamba could not install a Python, so its tests are skipped"; }
 
-test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/newest-slurm .venv/apptainer .venv/conda-python browser network-tools fence-agents podman openmpi
+test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/slurmdbd .venv/newest-slurm .venv/prometheus .venv/apptainer .venv/conda-python browser network-tools fence-agents podman openmpi
 
 # Many tests start a cluster or a training framework, so there are three workers to four cores.
 MARKS := not slow

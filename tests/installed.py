@@ -26,6 +26,7 @@ CONDA_PYTHON = Path(sys.prefix, "conda-python/bin/python")
 SLURM = Path(sys.prefix, "slurm")  # Debian's packages, unpacked
 SLURM_DATABASE = Path(sys.prefix, "slurmdbd")  # likewise
 NEWEST_SLURM = Path(sys.prefix, "newest-slurm")  # with the C library that it needs
+PROMETHEUS = Path(sys.prefix, "prometheus")  # unpacked
 
 
 def needs(*packages: str) -> pytest.MarkDecorator:
@@ -36,7 +37,9 @@ def needs(*packages: str) -> pytest.MarkDecorator:
 def all_missing() -> list[str]:
     path = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
     missing = [name for name in PACKAGES if not find_spec(name)]
-    missing += [it.name for it in (SLURM, SLURM_DATABASE, NEWEST_SLURM) if not it.exists()]
+    missing += [
+        it.name for it in (SLURM, SLURM_DATABASE, NEWEST_SLURM, PROMETHEUS) if not it.exists()
+    ]
     if shutil.which("micromamba"):
         missing += [it.name for it in (APPTAINER, CONDA_PYTHON) if not it.exists()]
     return missing + [name for name in PROGRAMS if not shutil.which(name, path=path)]
