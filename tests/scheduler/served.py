@@ -25,6 +25,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
 from hocket.model.job_control import JobUpdate
+from hocket.model.job_signals import SignalJob
 from hocket.model.messages import (
     MAX_TO_AGENT_BYTES,
     TO_AGENT,
@@ -83,6 +84,7 @@ class MemoryStore:
 
 # What a request about a job must say, before it is looked at whose job that is.
 LEAST_BODIES: dict[type, bytes] = {
+    SignalJob: b'{"attempt": 1, "signal": "SIGCONT", "key": "k"}',
     api.Switch: b'{"on": false}',
     JobUpdate: b'{"name": "x"}',
     steps.StartStep: b'{"attempt": 1, "spec": {"command": ["env"]}}',

@@ -2,6 +2,7 @@
 
 import os
 import pty
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -161,7 +162,9 @@ def test_the_queue_and_the_nodes_are_shown_as_jobs_know_them(client, commands):
     assert printed("squeue -h -o %i") == first
     assert "name a job" in shell("scancel").stderr
     rows = printed("sacct -nP -S now-1hours --name first,second -o JobName,State,AllocTRES")
-    assert rows.splitlines() == ["first|RUNNING|node=2,gres/gpu=16", "second|CANCELLED|"]
+    first, second = rows.splitlines()
+    assert re.fullmatch(r"first\|RUNNING\|cpu=\d+,mem=\d+[MGT],node=2,gres/gpu=16", first)
+    assert second == "second|CANCELLED|"
     assert printed("sacct -n -S 2020-01-01 -E 2020-01-02") == ""
 
 

@@ -30,7 +30,7 @@ from hocket.slurm.selection import (
     selected,
     states_named,
 )
-from hocket.slurm.show import CONFIG, RECORDS, show
+from hocket.slurm.show import CONFIG, KINDS, show
 from hocket.slurm.whole_arrays import change_all_of
 
 
@@ -41,6 +41,11 @@ def scancel(arguments: Sequence[str]) -> int:
         raise HocketError("name a job")
     with Client.for_site() as client:
         _check_user(client, options.get("user"))
+        if _is_a_signal(options, words):
+            from hocket.slurm.running_steps import signal_each  # cancelling starts sooner without
+
+            signal_each(client, options, partial(_selected, client, options), words)
+            return 0
         only: StateFilter = (
             "pending" if states_named(options.get("states", "all")) == {"PENDING"} else "active"
         )
@@ -48,6 +53,15 @@ def scancel(arguments: Sequence[str]) -> int:
         jobs = _chosen(client, options, words, only) if is_filtered else _named(client, words)
         list(cancel_each(client, jobs, None if only == "active" else only, "quiet" in options))
     return 0
+
+
+def _is_a_signal(options: Options, words: Sequence[str]) -> bool:
+    """As in Slurm, KILL cancels a job, unless it is only for a step or the script."""
+    is_kill = options.get("signal", "KILL").upper().removeprefix("SIG") in ("KILL", "9")
+    has_steps = ["." in job for job in job_ids(words)] if words else []
+    if is_kill and any(has_steps) and not all(has_steps):
+        raise HocketError("name either jobs or steps")
+    return not is_kill or any(has_steps) or {"batch", "signal"} <= options.keys()
 
 
 def _check_user(client: Client, user: str | None) -> None:
@@ -73,10 +87,14 @@ def _in_order(ids: Sequence[str], jobs: Sequence[JobSummary]) -> list[str]:
     return sorted(ids, key=lambda it: (it not in waiting, it in placed, age.get(it, 1)))
 
 
-def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
+def _selected(client: Client, options: Options, words: Sequence[str]) -> list[JobSummary]:
     """Even an operator's filters choose only their own jobs, unless they name a user or a job."""
     scope = {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
-    jobs = selected(client, options | scope, JobQuery("active"), ["user", "name"])
+    return selected(client, options | scope, JobQuery("active"), ["user", "name"])
+
+
+def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
+    jobs = _selected(client, options, words)
     ids = [job.label for job in jobs]  # the number of a first part would name its whole set
     chosen, arrays = set(ids), {array_id(job) for job in jobs if array_id(job) != job.job}
     whole = {
@@ -97,6 +115,12 @@ def scontrol(arguments: Sequence[str]) -> int:
     match _scontrol_words(arguments):
         case ["show", what, *name] if (kind := _kind(what)) and len(name) < 2:
             show(kind, name[0] if name else None, options)
+        case ["ping"]:
+            from hocket.slurm.ping import ping
+
+            return ping(options)
+        case _ if "json" in options:
+            raise cannot_honour(f"--json for `{' '.join(arguments[:2])}`", "leave it out")
         case ["show", "hostname" | "hostnames", *lists]:
             print("".join(f"{host}\n" for host in _hosts(lists)), end="")
         case ["show", "config"]:
@@ -106,12 +130,7 @@ def scontrol(arguments: Sequence[str]) -> int:
         case ["show", "hostlistsorted", hosts]:
             print(hostlist.compress(hostlist.in_order(hosts_in(hosts))))
         case ["requeue", job] if job_ids([job]) == [os.environ.get("HOCKET_JOB")]:
-            if REQUEUE_VARIABLE not in os.environ:
-                raise HocketError("only a batch job without --no-requeue can requeue itself")
-            # The stop may come before this has exited, and submitit would take that for a failure.
-            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-            with Path(os.environ[REQUEUE_VARIABLE]).open("r+") as file:
-                file.write("!")
+            _requeue_own_job()
         case ["release", *words]:
             with Client.for_site() as client:
                 list(for_each(job_ids(words), partial(_release, client)))
@@ -121,10 +140,19 @@ def scontrol(arguments: Sequence[str]) -> int:
         case ["create" | "update" | "delete" as verb, *_]:
             change(verb, arguments[1:], "quiet" in options)
         case _:
-            can = "show config, job, node, partition, reservation and hostnames; "
+            can = "ping; show config, job, step, node, partition, reservation and hostnames; "
             can += "requeue, hold, release, create, update and delete"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
+
+
+def _requeue_own_job() -> None:
+    if REQUEUE_VARIABLE not in os.environ:
+        raise HocketError("only a batch job without --no-requeue can requeue itself")
+    # The stop may come before this has exited, and submitit would take that for a failure.
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    with Path(os.environ[REQUEUE_VARIABLE]).open("r+") as file:
+        file.write("!")
 
 
 def _hosts(lists: Sequence[str]) -> list[str]:
@@ -150,4 +178,4 @@ def _release(client: Client, job: str) -> None:
 def _kind(word: str) -> str | None:
     """Slurm takes `jobs`, `JobId` and `part` too."""
     word = word.lower().removesuffix("s" * (len(word) > 3)).removesuffix("id").removesuffix("name")
-    return next((kind for kind in RECORDS if len(word) > 2 and kind.startswith(word)), None)
+    return next((kind for kind in KINDS if len(word) > 2 and kind.startswith(word)), None)

@@ -1,13 +1,16 @@
 """A job in Slurm's words, for `squeue`, `sacct` and `scontrol show job`."""
 
 import os
+import re
 import time
 from datetime import datetime
+from pathlib import PurePosixPath
 
 from msgspec.structs import replace
 
-from hocket.model import patterns
-from hocket.model.api import PENDING, EvictedRun, JobState, JobSummary, WaitsFor
+from hocket.model import file_patterns, hostlist, patterns
+from hocket.model.api import PENDING, EvictedRun, JobDetail, JobState, JobSummary, WaitsFor
+from hocket.model.spec import JobSpec
 from hocket.slurm.options import cannot_honour
 
 SHORT_STATES = {
@@ -68,6 +71,7 @@ def as_evicted(job: JobSummary, run: EvictedRun) -> JobSummary:
     job = replace(job, state="failed", reason=_EVICTED, exit_code=0, used=None, fewest_servers=0)
     job = replace(job, started_s=run.started_s, finished_s=run.ended_s, servers=run.servers)
     job = replace(job, accelerators=run.accelerators, nodes=run.nodes or "Unknown")
+    job = replace(job, allocated_cores=job.cores * run.servers, queued_s=None, holds=())
     return replace(job, awaits_reservation=None, at_array_limit=False)
 
 
@@ -112,6 +116,10 @@ def started_s(job: JobSummary) -> float | None:
     return None if job.state in PENDING else job.started_s
 
 
+def eligible_s(job: JobSummary) -> float | None:
+    return None if job.state == "held" else job.queued_s or job.submitted_s
+
+
 def ran_s(job: JobSummary) -> int:
     since_s = started_s(job)
     return max(0, int((job.finished_s or time.time()) - since_s)) if since_s else 0
@@ -137,10 +145,62 @@ def of_its_set(job: JobSummary) -> dict[str, object]:
     return {"HetJobId": job.part.first(job.job), "HetJobOffset": job.part.index}
 
 
-def resources(job: JobSummary) -> str:
-    if not job.accelerators:
-        return f"cpu={job.cpu_cores},node={job.servers}"
-    return f"node={job.servers},gres/gpu={job.accelerators}"
+def cores(job: JobSummary) -> int:
+    """On all its nodes."""
+    return job.cores * (job.fewest_servers or job.servers)
+
+
+def memory_mib(job: JobSummary) -> int:
+    """On each node."""
+    return round(1024 * job.memory_gib)
+
+
+def size(mib: int, may_convert: bool = True) -> str:
+    for unit, unit_mib in ("T", 1 << 20), ("G", 1 << 10):
+        if may_convert and mib and not mib % unit_mib:
+            return f"{mib // unit_mib}{unit}"
+    return f"{mib}M" if mib else "0"
+
+
+def amounts(job: JobSummary) -> dict[str, int]:
+    """Its TRES, with memory in MiB, as far as they are known."""
+    each = {"cpu": job.cores, "mem": memory_mib(job), "node": 1}
+    whole = {name: it * job.servers for name, it in each.items()} | {"gres/gpu": job.accelerators}
+    return {name: it for name, it in whole.items() if it}
+
+
+def resources(job: JobSummary, may_convert: bool = True) -> str:
+    pairs = amounts(job).items()
+    return ",".join(f"{name}={size(n, may_convert) if name == 'mem' else n}" for name, n in pairs)
+
+
+def gpus_per_node(job: JobSummary) -> str:
+    return f"gres/gpu:{job.accelerators // job.servers}" if job.accelerators else ""
+
+
+def first_node(job: JobSummary) -> str:
+    return hostlist.expand(job.nodes)[0] if job.nodes else ""
+
+
+def may_requeue(spec: JobSpec) -> bool:
+    return bool(spec.batch.requeue if spec.batch else spec.may_run_again)
+
+
+def command(spec: JobSpec) -> str:
+    """A script has its absolute path. One from --wrap or from standard input has none."""
+    program, *arguments = spec.command
+    if spec.batch and program in ("wrap", "sbatch"):
+        return ""
+    if spec.batch and not spec.interactive:
+        program = str(PurePosixPath(spec.env.get("SLURM_SUBMIT_DIR", ""), program))
+    return " ".join([program, *arguments])
+
+
+def file(job: JobDetail, pattern: str | None) -> str:
+    name = re.split("[-,%]", job.job.replace("[", ""))[0]  # the first of a row
+    values = file_patterns.values_of(name, job.name, job.user, first_node(job) or "%N", 0, 0)
+    path = pattern and file_patterns.expand(pattern, values)
+    return str(PurePosixPath(job.spec.workdir or "", path)) if path else ""
 
 
 def clock(seconds: float | None, is_padded: bool = True) -> str:

@@ -1,6 +1,6 @@
 """Servers in Slurm's words, for `sinfo` and `scontrol show node`."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hocket.client import Client
 from hocket.model import hostlist, routes
 from hocket.model.api import ServerView
+from hocket.model.calendar_api import ReservationView
 from hocket.model.listings import MOST_HOSTS, GroupQuery, ServerGroup
 from hocket.model.pool import PoolView
 
@@ -23,6 +24,7 @@ SHORT_STATES = {
     "down": "down",
     "unknown": "unk",
 }
+IN_USE, OUT_OF_USE = {"mixed", "allocated"}, {"draining", "drained", "down", "unknown"}
 
 
 class Node(NamedTuple):
@@ -58,6 +60,13 @@ class Node(NamedTuple):
         return "down"
 
     @property
+    def state_and_flags(self) -> list[str]:
+        drains = {"drained": ["IDLE", "DRAIN"], "draining": ["MIXED", "DRAIN"]}
+        words = drains.get(self.state, [self.state.upper()])
+        is_set_aside = self.state == self.set_aside_as
+        return ["IDLE"] * is_set_aside + words + ["NOT_RESPONDING"] * bool(self.mark)
+
+    @property
     def mark(self) -> str:
         """Slurm puts a star after the state of a node that does not answer."""
         return "*" * (self.server.replica is None)
@@ -79,6 +88,18 @@ class Node(NamedTuple):
         return int(1024 * (self.pool.memory_gib or self.server.machine.memory_gib))
 
     @property
+    def busy_memory_mib(self) -> int:
+        return int(1024 * self.server.busy_memory_gib)
+
+    @property
+    def resources(self) -> str:
+        return f"cpu={self.cores},mem={self.memory_mib}M,gres/gpu={self.gpus}"
+
+    @property
+    def busy_resources(self) -> str:
+        return f"cpu={self.busy_cores},gres/gpu={self.server.busy_slots}" * bool(self.server.jobs)
+
+    @property
     def features(self) -> str:
         """What --constraint can name."""
         return self.pool.accelerator.lower() or "(null)"
@@ -91,6 +112,26 @@ class Node(NamedTuple):
 
 def names_of(nodes: Iterable[Node]) -> str:
     return hostlist.merged(node.hosts or node.name for node in nodes)
+
+
+def nodes_by_use(nodes: Sequence[Node]) -> list[int]:
+    """How many are allocated, idle or neither, and how many there are."""
+    uses = IN_USE, {"idle", "reserved", "maint"}, OUT_OF_USE, SHORT_STATES
+    return [sum(node.servers for node in nodes if node.state in states) for states in uses]
+
+
+def cores_by_use(nodes: Sequence[Node]) -> list[int]:
+    """As `nodes_by_use`."""
+    busy = sum(it.servers * it.busy_cores for it in nodes)
+    total = sum(it.servers * it.cores for it in nodes)
+    idle = sum(
+        it.servers * (it.cores - it.busy_cores) for it in nodes if it.state not in OUT_OF_USE
+    )
+    return [busy, idle, total - busy - idle, total]
+
+
+def reservation_flags(entry: ReservationView) -> list[str]:
+    return ["MAINT"] * entry.maintenance + ["IGNORE_JOBS"] + ["ALL_NODES"] * (not entry.servers)
 
 
 def nodes_of(

@@ -9,8 +9,8 @@ These variables are harmless, since Hocket has one cluster, hides no pool, puts 
 and refuses what they would tune: SLURM_CONF, SLURM_CONF_OUT, SLURM_DEBUG_FLAGS, SLURM_BITSTR_LEN,
 SLURM_TOPO_LEN, SLURM_EXIT_IMMEDIATE, SQUEUE_PRIORITY, SQUEUE_SIBLING, SCONTROL_FUTURE,
 SCONTROL_SIBLING, and those that end in _ALL, _LOCAL or _FEDERATION. So are SALLOC_BELL,
-SALLOC_NO_BELL, SCANCEL_VERBOSE, SCANCEL_FULL, SCANCEL_CTLD, SCANCEL_HURRY, SLURM_JSON and
-SLURM_YAML.
+SALLOC_NO_BELL, SCANCEL_VERBOSE, SCANCEL_CTLD, SCANCEL_HURRY and SLURM_YAML.
+`json_form` honours SLURM_JSON.
 """
 
 import os
@@ -48,7 +48,8 @@ class Table(NamedTuple):
             rivals = next((names for names in _RIVALS if name in names), {name})
             if not rivals.isdisjoint(options) or (value := os.environ.get(variable)) is None:
                 continue
-            if name in refused and syntax.by_name[name].value == "none" and value.lower() in _OFF:
+            may_be_off = name in refused or name in ("batch", "full")
+            if may_be_off and syntax.by_name[name].value == "none" and value.lower() in _OFF:
                 continue
             if value or (self.reads_empty_variables and name not in refused):
                 options[name], sources[name] = value, variable
@@ -60,10 +61,11 @@ class Table(NamedTuple):
 
 SACCT = Table(
     honoured="j,jobs= u,user= name= r,partition= A,account= s,states= S,starttime= E,endtime= "
-    "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader M,clusters= q,qos=",
-    harmless="a,allusers X,allocations L,allclusters noconvert array expand-patterns",
-    refused="x,associations= B,batch-script c,completion C,constraints= D,duplicates env-vars "
-    "federation f,file= F,flags= g,gid= group= h,help e,helpformat json local l,long i,nnodes= "
+    "o,format= b,brief P,parsable2 p,parsable delimiter= n,noheader M,clusters= q,qos= "
+    "D,duplicates json[=] noconvert",
+    harmless="a,allusers X,allocations L,allclusters array expand-patterns",
+    refused="x,associations= B,batch-script c,completion C,constraints= env-vars "
+    "federation f,file= F,flags= g,gid= group= h,help e,helpformat local l,long i,nnodes= "
     "I,ncpus= N,nodelist= R,reason= K,timelimit-max= k,timelimit-min= T,truncate uid= "
     "units= usage use-local-uid v,verbose V,version W,wckeys= whole-hetjob[=] yaml",
     variables={"SACCT_FORMAT": "format"},
@@ -72,9 +74,10 @@ SACCT = Table(
 )
 SQUEUE = Table(
     honoured="j,jobs[=] u,user= me n,name= p,partition= A,account= t,states= w,nodelist= "
-    "o,format= O,Format= S,sort= h,noheader l,long r,array R,reservation= start q,qos=",
-    harmless="a,all local noconvert expand-patterns only-job-state",
-    refused="array-unique M,clusters= federation help hide i,iterate= json L,licenses= P,priority "
+    "o,format= O,Format= S,sort= h,noheader l,long r,array R,reservation= start q,qos= "
+    "json[=] noconvert only-job-state",
+    harmless="a,all local expand-patterns",
+    refused="array-unique M,clusters= federation help hide i,iterate= L,licenses= P,priority "
     "notme running-over= running-under= sibling s,steps[=] usage v,verbose V,version yaml",
     variables={
         "SLURM_CLUSTERS": "clusters",
@@ -100,9 +103,9 @@ SQUEUE = Table(
 )
 SINFO = Table(
     honoured="p,partition= n,nodes= t,states= o,format= O,Format= h,noheader N,Node s,summarize "
-    "l,long R,list-reasons r,responding d,dead",
+    "l,long R,list-reasons r,responding d,dead json[=]",
     harmless="e,exact a,all local noconvert",
-    refused="M,clusters= federation help hide i,iterate= json T,reservation S,sort= usage "
+    refused="M,clusters= federation help hide i,iterate= T,reservation S,sort= usage "
     "F,future v,verbose V,version yaml",
     variables={
         "SINFO_FORMAT": "format",
@@ -113,14 +116,16 @@ SINFO = Table(
     repeatable=["partition", "nodes", "states"],
 )
 SCANCEL = Table(
-    honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters= Q,quiet q,qos=",
-    harmless="v,verbose f,full",
-    refused="b,batch c,cron ctld help H,hurry i,interactive w,nodelist= R,reservation= "
-    "admin-comment= sibling= s,signal= usage V,version wckey=",
+    honoured="me u,user= n,name= p,partition= A,account= t,states= M,clusters= Q,quiet q,qos= "
+    "s,signal= b,batch f,full",
+    harmless="v,verbose",
+    refused="c,cron ctld help H,hurry i,interactive w,nodelist= R,reservation= "
+    "admin-comment= sibling= usage V,version wckey=",
     variables={
         "SCANCEL_ACCOUNT": "account",
         "SCANCEL_BATCH": "batch",
         "SCANCEL_CRON": "cron",
+        "SCANCEL_FULL": "full",
         "SCANCEL_INTERACTIVE": "interactive",
         "SCANCEL_NAME": "name",
         "SCANCEL_PARTITION": "partition",
@@ -134,10 +139,9 @@ SCANCEL = Table(
     reads_empty_variables=True,
 )
 SCONTROL = Table(
-    honoured="o,oneliner Q,quiet",
+    honoured="o,oneliner Q,quiet json[=]",
     harmless="d,details a,all v,verbose",
-    refused="M,clusters= federation F,future h,help hide local sibling u,uid= V,version "
-    "json[=] yaml[=]",
+    refused="M,clusters= federation F,future h,help hide local sibling u,uid= V,version yaml[=]",
     variables={},
 )
 REFUSED_BY_SALLOC = "SALLOC_IMMEDIATE", "SALLOC_KILL_CMD", "SLURM_CLUSTERS"

@@ -2,13 +2,13 @@
 
 import re
 from collections.abc import Callable, Sequence
-from itertools import chain
-from math import inf
+from math import ceil, inf
 
 from msgspec.structs import replace
 
 from hocket.client import Client
 from hocket.model.api import JobQuery, JobSummary
+from hocket.model.batch import CLUSTER_NAME
 from hocket.model.dates import parse_period
 from hocket.model.errors import HocketError
 from hocket.model.words import printable
@@ -23,11 +23,12 @@ USUAL_WIDTH = 10
 
 _WIDTHS = {  # a negative one is of a column that is set to the left
     **dict.fromkeys(["JobID", "JobIDRaw"], -12),
-    **dict.fromkeys(["ExitCode", "NNodes"], 8),
+    **dict.fromkeys(["ExitCode", "NNodes", "ReqCPUS", "ReqNodes"], 8),
     **dict.fromkeys(["TRESUsageInAve", "TRESUsageInMax"], 14),
-    **dict.fromkeys(["Submit", "Start", "End"], 19),
+    **dict.fromkeys(["Submit", "Eligible", "Start", "End"], 19),
     "User": 9,
     "NodeList": 15,
+    "Reservation": 20,
     "Reason": 22,
 }
 _FIELDS: dict[str, Callable[[JobSummary], object]] = {
@@ -41,21 +42,33 @@ _FIELDS: dict[str, Callable[[JobSummary], object]] = {
     "State": words.state,
     "Reason": words.reason,
     "ExitCode": words.exit_code,
-    "AllocCPUS": lambda job: job.allocated_cores if words.started_s(job) else 0,
+    "Cluster": lambda job: CLUSTER_NAME,
+    "Priority": lambda job: job.priority,
+    "Reservation": lambda job: job.reservation or "",
+    **dict.fromkeys(["AllocCPUS", "NCPUS"], lambda job: _allocated_cores(job)),
+    "ReqCPUS": words.cores,
     "NodeList": lambda job: job.nodes or "None assigned",
-    "NNodes": lambda job: job.fewest_servers or job.servers,
-    "ReqTRES": words.resources,
-    "AllocTRES": lambda job: words.resources(job) if words.started_s(job) else "",
+    **dict.fromkeys(["NNodes", "ReqNodes"], lambda job: job.fewest_servers or job.servers),
+    "AllocNodes": lambda job: job.servers if words.started_s(job) else 0,
     "Submit": lambda job: words.date(job.submitted_s),
+    "Eligible": lambda job: words.date(words.eligible_s(job)),
     "Start": lambda job: words.date(words.started_s(job)),
     "End": lambda job: words.date(job.finished_s),
     "Elapsed": lambda job: words.clock(words.ran_s(job)),
     "ElapsedRaw": words.ran_s,
     "Timelimit": lambda job: words.clock(job.time_limit_s),
+    "TimelimitRaw": lambda job: ceil(job.time_limit_s / 60) if job.time_limit_s else "UNLIMITED",
+    "CPUTime": lambda job: words.clock(_allocated_cores(job) * words.ran_s(job)),
+    "CPUTimeRAW": lambda job: _allocated_cores(job) * words.ran_s(job),
     "TotalCPU": lambda job: _processor_time(job.used.cpu_s if job.used else 0),
     "MaxRSS": lambda job: _kibibytes(job.used.peak_memory_gib if job.used else 0),
     "TRESUsageInAve": lambda job: _of_gpus(job, "gres/gpuutil={percent:.0f}"),
     "TRESUsageInMax": lambda job: _of_gpus(job, "gres/gpumem={mib:.0f}M"),
+}
+_SIZES: dict[str, Callable[[JobSummary, bool], str]] = {  # which --noconvert leaves in MiB
+    "ReqMem": lambda job, converts: words.size(words.memory_mib(job) * job.servers, converts),
+    "ReqTRES": words.resources,
+    "AllocTRES": lambda job, converts: words.resources(job, converts) * bool(words.started_s(job)),
 }
 
 
@@ -69,9 +82,21 @@ def sacct(arguments: Sequence[str]) -> int:
     columns = [_column(word) for word in (asked or USUAL_FIELDS).split(",") if word]
     names = [name for name, _ in columns]
     with Client.for_site() as client:
-        jobs = _jobs(client, options, JobQuery(nodes="NodeList" in names))
+        jobs = _jobs(client, options, JobQuery(nodes="NodeList" in names or "json" in options))
+    if "json" in options:
+        from hocket.slurm import json_form, json_jobs  # tables start sooner without them
+
+        json_form.check(options)
+        json_form.print_document({"jobs": list(map(json_jobs.accounted, jobs))}, is_dated=False)
+        return 0
+
+    def value(name: str, job: JobSummary) -> object:
+        return (
+            _SIZES[name](job, "noconvert" not in options) if name in _SIZES else _FIELDS[name](job)
+        )
+
     rows = [] if "noheader" in options else [names]
-    rows += ([printable(str(_FIELDS[name](job))) for name in names] for job in jobs)
+    rows += ([printable(str(value(name, job))) for name in names] for job in jobs)
     if options.keys() & {"parsable", "parsable2"}:
         bar = options.get("delimiter") or "|"
         for row in rows:
@@ -99,6 +124,10 @@ def _cell(text: str, width: int) -> str:
     if len(text) > abs(width):
         return text[: abs(width) - 1] + "+"
     return text.rjust(width).ljust(-width)
+
+
+def _allocated_cores(job: JobSummary) -> int:
+    return job.allocated_cores if words.started_s(job) else 0
 
 
 def _processor_time(seconds: float) -> str:
@@ -129,23 +158,28 @@ def _jobs(client: Client, options: Options, query: JobQuery) -> list[JobSummary]
         since = "now" if "states" in options else "today"
     since_s, until_s = parse_period(since, until)
     if "states" not in options:
-        return selected(client, options, replace(query, since_s=since_s, until_s=until_s))
+        query = replace(query, since_s=since_s, until_s=until_s)
+        jobs = selected(client, options, query)
+        if "duplicates" not in options:
+            return jobs
+        records = (it for job in jobs for it in _records(job))
+        return [it for it in records if query.covers(it.submitted_s, it.finished_s)]
     last_s = until_s or since_s
     until_s = last_s and last_s + 1  # dates are shown in whole seconds
     wanted = states_named(options["states"])
     filters = {name: value for name, value in options.items() if name != "states"}
     jobs = selected(client, filters, replace(query, since_s=since_s, until_s=until_s))
-    latest = (_latest_record(job, wanted, since_s or 0, until_s or inf) for job in jobs)
-    return list(filter(None, latest))
+    found: list[JobSummary] = []
+    for job in jobs:
+        spans = ((it, _states_during(it, since_s or 0, until_s or inf)) for it in _records(job))
+        own = [record for record, states in spans if wanted & states]
+        found += own if "duplicates" in options else own[-1:]
+    return found
 
 
-def _latest_record(
-    job: JobSummary, wanted: set[str], since_s: float, until_s: float
-) -> JobSummary | None:
-    """That had one of these states in the period. As in Slurm, an evicted run has its own."""
-    earlier = (words.as_evicted(job, run) for run in reversed(job.evicted_runs))
-    records = chain([job], earlier)
-    return next((it for it in records if wanted & _states_during(it, since_s, until_s)), None)
+def _records(job: JobSummary) -> list[JobSummary]:
+    """Oldest first. As in Slurm, an evicted run has its own."""
+    return [*(words.as_evicted(job, run) for run in job.evicted_runs), job]
 
 
 def _states_during(job: JobSummary, since_s: float, until_s: float) -> set[str]:
@@ -166,7 +200,7 @@ def _column(word: str) -> tuple[str, int]:
     """Reads a field and its width, as in JobName%30. 0 stands for none."""
     if not (found := re.fullmatch(r"([^%]*)(?:%([-+]?[0-9]{1,4})?)?", word)):
         raise HocketError(f"{word} is not a field such as JobName%30")
-    for name in _FIELDS:
+    for name in (names := [*_FIELDS, *_SIZES]):
         if name.lower() == found[1].lower():
             return name, int(found[2] or 0)
-    raise HocketError(f"Hocket has no field {word}; it has {', '.join(_FIELDS)}")
+    raise HocketError(f"Hocket has no field {word}; it has {', '.join(names)}")

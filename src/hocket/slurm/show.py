@@ -1,21 +1,26 @@
-"""`scontrol show job`, `node`, `partition` and `reservation`, as lines of NAME=VALUE pairs."""
+"""`scontrol show` of jobs, steps, nodes, partitions and reservations, as pairs or as JSON."""
 
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import PurePosixPath
+from importlib import import_module
+from itertools import starmap
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from hocket.client import Client
-from hocket.model import file_patterns, hostlist
+from hocket.model import hostlist
 from hocket.model.api import JobDetail, JobQuery, JobSummary
-from hocket.model.arrays import MOST_ELEMENTS, split_id
+from hocket.model.arrays import MOST_ELEMENTS
 from hocket.model.batch import CLUSTER_NAME
+from hocket.model.calendar_api import ReservationView
 from hocket.model.errors import HocketError
 from hocket.model.listings import GroupQuery
-from hocket.model.spec import JobSpec
+from hocket.model.pool import PoolView
 from hocket.model.words import printable
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
-from hocket.slurm.nodes import Node, names_of, nodes_of
+from hocket.slurm.nodes import Node, names_of, nodes_of, reservation_flags
 from hocket.slurm.options import Options
 from hocket.slurm.selection import (
     RECENT_S,
@@ -35,65 +40,87 @@ CONFIG = {
 Record = Sequence[dict[str, object]]
 
 
+class Kind(NamedTuple):
+    """Each field names a module and its function, so that a command loads only those it needs."""
+
+    found: str  # gives the arguments of the other two, for each record
+    as_pairs: str
+    as_json: str
+
+
+KINDS = {
+    "job": Kind("show._jobs", "show._job", "json_jobs.detailed"),
+    "node": Kind("show._nodes", "show._node", "json_nodes.node"),
+    "partition": Kind("show._partitions", "show._partition", "json_nodes.partition"),
+    "reservation": Kind("show._reservations", "show._reservation", "json_nodes.reservation"),
+    "step": Kind("running_steps.found", "running_steps.as_pairs", "running_steps.as_json"),
+}
+
+
+def _function(name: str) -> Any:
+    module, function = name.split(".")
+    return getattr(import_module(f"hocket.slurm.{module}"), function)
+
+
 def show(kind: str, name: str | None, options: Options) -> None:
     on_one_line = "oneliner" in options
     if name == "":  # as from a variable that is not set
         raise HocketError(f"the name of that {kind} is empty")
     with Client.for_site() as client:
-        records = list(RECORDS[kind](client, name))
-    if name and not records:
+        found = list(_function(KINDS[kind].found)(client, name))
+    if name and not found:
         raise HocketError(f"there is no {kind} {name}")
-    if kind == "reservation" and not records and "quiet" not in options:
+    if "json" in options:
+        from hocket.slurm import json_form
+
+        json_form.check(options)
+        as_json = _function(KINDS[kind].as_json)
+        json_form.print_document({f"{kind}s": [as_json(*each) for each in found]})
+        return
+    if kind == "reservation" and not found and "quiet" not in options:
         print("No reservations in the system")
-    for record in records:
+    for record in starmap(_function(KINDS[kind].as_pairs), found):
         lines = (" ".join(f"{key}={it}" for key, it in line.items()) for line in record if line)
         text = (" " if on_one_line else "\n   ").join(map(printable, lines))
         print(text, end="\n" if on_one_line else "\n\n")
 
 
-def _jobs(client: Client, job: str | None) -> Iterator[Record]:
+def _jobs(client: Client, job: str | None) -> Iterator[tuple[JobDetail]]:
     if job:
         jobs = list(with_waiting_elements_joined(selected(client, {"jobs": job}, JobQuery())))
     else:
         jobs = selected_rows(client, {})
 
-    def record(each: JobSummary) -> Record:
-        first = job_ids([each.job])[0]
-        return _job(each if isinstance(each, JobDetail) else client.status(first), each.job)
+    def in_detail(row: JobSummary) -> tuple[JobDetail]:
+        """A row may stand for several waiting elements, and then has the first one's details."""
+        first = row if isinstance(row, JobDetail) else client.status(job_ids([row.job])[0])
+        return (replace(first, job=row.job),)
 
     with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
-        yield from pool.map(record, jobs)
+        yield from pool.map(in_detail, jobs)
 
 
-def _job(job: JobDetail, row: str) -> Record:
-    """`row` may stand for several waiting elements, of which this job is the first."""
-    spec, (array, index) = job.spec, split_id(job.job)
-    of_array = (
-        {}
-        if index is None
-        else {"ArrayJobId": array, "ArrayTaskId": row.partition("_")[2].strip("[]")}
-    )
+def _job(job: JobDetail) -> Record:
+    spec, (array, _, index) = job.spec, job.job.partition("_")
+    of_array = {"ArrayJobId": array, "ArrayTaskId": index.strip("[]")} if index else {}
     nodes = f"{job.fewest_servers}-{job.servers}" if job.fewest_servers else job.servers
-    host = hostlist.expand(job.nodes)[0] if job.nodes else ""
-
-    def file(pattern: str | None) -> str:
-        values = file_patterns.values_of(job.job, job.name, job.user, host or "%N", 0, 0)
-        path = pattern and file_patterns.expand(pattern, values)
-        return str(PurePosixPath(spec.workdir or "", path)) if path else ""
-
+    host = words.first_node(job)
     return [
-        {"JobId": job.job if row == job.job else array, **of_array}
+        {"JobId": job.job.partition("_[")[0], **of_array}
         | words.of_its_set(job)
         | {"JobName": job.name},
         {"HetJobIdSet": f"{job.parts[0].job}-{job.parts[-1].job}"} if job.parts else {},
         {"UserId": job.user, "Account": job.tenant, "Priority": job.priority, "QOS": job.qos},
         {"JobState": words.state(job), "Reason": words.reason(job)}
         | {"Dependency": spec.dependency if job.awaits else "(null)"},
-        {"Requeue": int(spec.batch.requeue if spec.batch else spec.may_run_again)}
+        {"Requeue": int(words.may_requeue(spec))}
         | {"Restarts": job.earlier_runs, "BatchFlag": int(bool(spec.batch))}
         | {"ExitCode": words.exit_code(job)},
         {"RunTime": words.clock(words.ran_s(job)), "TimeLimit": words.clock(job.time_limit_s)},
-        {"SubmitTime": words.date(job.submitted_s)},
+        {
+            "SubmitTime": words.date(job.submitted_s),
+            "EligibleTime": words.date(words.eligible_s(job)),
+        },
         {"StartTime": words.date(words.started_s(job)), "EndTime": words.date(words.end_s(job))},
         {"Partition": job.pool, "ExcNodeList": spec.exclude or "(null)"},
         {"Reservation": spec.reservation} if spec.reservation else {},
@@ -102,24 +129,15 @@ def _job(job: JobDetail, row: str) -> Record:
         {"NumNodes": nodes, "NumCPUs": job.cores * job.servers},
         {"SegmentSize": spec.segment} if spec.segment > 1 else {},
         {"ReqTRES": words.resources(job), "AllocTRES": words.resources(job) if host else "(null)"},
-        {"Command": _command(spec)},
+        {"MinCPUsNode": job.cores, "MinMemoryNode": words.size(words.memory_mib(job))},
+        {"Command": words.command(spec) or "(null)"},
         {"WorkDir": spec.workdir or ""},
-        {"StdErr": file(spec.error or spec.output)},
-        {"StdOut": file(spec.output)},
+        {"StdErr": words.file(job, spec.error or spec.output)},
+        {"StdOut": words.file(job, spec.output)},
     ]
 
 
-def _command(spec: JobSpec) -> str:
-    """A script has its absolute path. One from --wrap or from standard input has none."""
-    program, *arguments = spec.command
-    if spec.batch and program in ("wrap", "sbatch"):
-        return "(null)"
-    if spec.batch and not spec.interactive:
-        program = str(PurePosixPath(spec.env.get("SLURM_SUBMIT_DIR", ""), program))
-    return " ".join([program, *arguments])
-
-
-def _nodes(client: Client, names: str | None) -> Iterator[Record]:
+def _nodes(client: Client, names: str | None) -> Iterator[tuple[Node]]:
     hosts = hosts_in(names) if names else None
     query = GroupQuery(reason=True, size=True, use=True, names=True)
     nodes = nodes_of(client, query, hosts and set(hosts))[0]
@@ -128,46 +146,47 @@ def _nodes(client: Client, names: str | None) -> Iterator[Record]:
         if unknown := set(hosts).difference(known):
             raise HocketError(f"there is no node {min(unknown)}")
         nodes = [known[host] for host in hosts]
-    return map(_node, nodes)
+    return zip(nodes)
 
 
 def _node(node: Node) -> Record:
     server = node.server
-    state = {"drained": "IDLE+DRAIN", "draining": "MIXED+DRAIN"}.get(node.state, node.state.upper())
-    state = "IDLE+" * (node.state == node.set_aside_as) + state
     return [
         {"NodeName": node.name},
         {"CPUAlloc": node.busy_cores, "CPUEfctv": node.cores, "CPUTot": node.cores},
         {"AvailableFeatures": node.features},
         {"Gres": node.gres(node.gpus)},
         {"NodeAddr": node.name, "NodeHostName": node.name},
-        {"RealMemory": node.memory_mib} | {"AllocMem": int(1024 * server.busy_memory_gib)},
-        {"State": state + "+NOT_RESPONDING" * bool(node.mark)},
+        {"RealMemory": node.memory_mib, "AllocMem": node.busy_memory_mib},
+        {"State": "+".join(node.state_and_flags)},
         {"Partitions": node.pool.name},
-        {"CfgTRES": f"cpu={node.cores},mem={node.memory_mib}M,gres/gpu={node.gpus}"},
-        {"AllocTRES": f"cpu={node.busy_cores},gres/gpu={server.busy_slots}" * bool(server.jobs)},
+        {"CfgTRES": node.resources},
+        {"AllocTRES": node.busy_resources},
         {"Reason": server.reason} if server.reason else {},
     ]
 
 
-def _partitions(client: Client, name: str | None) -> Iterator[Record]:
+def _partitions(client: Client, name: str | None) -> Iterator[tuple[PoolView, bool, list[Node]]]:
     nodes, pools = nodes_of(client, GroupQuery(size=True))
     for pool in (pool for pool in pools if name in (None, pool.name)):
-        own = [node for node in nodes if node.pool.name == pool.name]
-        cores = sum(node.servers * node.cores for node in own)
-        count = sum(node.servers for node in own)
-        yield [
-            {"PartitionName": pool.name},
-            {"Default": "YES" if pool is pools[0] else "NO"},
-            {"DefaultTime": words.clock(pool.usual_limit_s) if pool.usual_limit_s else "NONE"}
-            | {"MaxTime": words.clock(pool.longest_limit_s or None)},
-            {"Nodes": names_of(own) or "(null)"},
-            {"State": "UP", "TotalCPUs": cores, "TotalNodes": count},
-            {"TRES": f"cpu={cores},node={count},gres/gpu={pool.accelerators}"},
-        ]
+        yield pool, pool is pools[0], [node for node in nodes if node.pool.name == pool.name]
 
 
-def _reservations(client: Client, name: str | None) -> Iterator[Record]:
+def _partition(pool: PoolView, is_default: bool, own: list[Node]) -> Record:
+    cores = sum(node.servers * node.cores for node in own)
+    count = sum(node.servers for node in own)
+    return [
+        {"PartitionName": pool.name},
+        {"Default": "YES" if is_default else "NO"},
+        {"DefaultTime": words.clock(pool.usual_limit_s) if pool.usual_limit_s else "NONE"}
+        | {"MaxTime": words.clock(pool.longest_limit_s or None)},
+        {"Nodes": names_of(own) or "(null)"},
+        {"State": "UP", "TotalCPUs": cores, "TotalNodes": count},
+        {"TRES": f"cpu={cores},node={count},gres/gpu={pool.accelerators}"},
+    ]
+
+
+def _reservations(client: Client, name: str | None) -> Iterator[tuple[ReservationView, list[Node]]]:
     found = [each for each in client.calendar() if name in (None, each.name)]
     for each in found:
         named = (
@@ -178,18 +197,18 @@ def _reservations(client: Client, name: str | None) -> Iterator[Record]:
             for node in nodes_of(client, GroupQuery(), named)[0]
             if (node.server.name in named if named else node.pool.name in each.sizes)
         ]
-        flags = ["MAINT"] * each.maintenance + ["IGNORE_JOBS"] + ["ALL_NODES"] * (not each.servers)
-        yield [
-            {"ReservationName": each.name, "StartTime": words.date(each.start_s)}
-            | {"EndTime": words.date(each.end_s)}
-            | {"Duration": words.clock(round(each.end_s - each.start_s))},
-            {"Nodes": names_of(own), "NodeCnt": sum(node.servers for node in own)}
-            | {"PartitionName": ",".join(each.sizes), "Flags": ",".join(flags)},
-            {"Users": ",".join(each.users) or "(null)"}
-            | {"Accounts": ",".join(each.tenants) or "(null)"}
-            | {"State": "ACTIVE" if each.active else "INACTIVE"},
-            {"Comment": each.reason} if each.reason else {},
-        ]
+        yield each, own
 
 
-RECORDS = {"job": _jobs, "node": _nodes, "partition": _partitions, "reservation": _reservations}
+def _reservation(entry: ReservationView, own: list[Node]) -> Record:
+    return [
+        {"ReservationName": entry.name, "StartTime": words.date(entry.start_s)}
+        | {"EndTime": words.date(entry.end_s)}
+        | {"Duration": words.clock(round(entry.end_s - entry.start_s))},
+        {"Nodes": names_of(own), "NodeCnt": sum(node.servers for node in own)}
+        | {"PartitionName": ",".join(entry.sizes), "Flags": ",".join(reservation_flags(entry))},
+        {"Users": ",".join(entry.users) or "(null)"}
+        | {"Accounts": ",".join(entry.tenants) or "(null)"}
+        | {"State": "ACTIVE" if entry.active else "INACTIVE"},
+        {"Comment": entry.reason} if entry.reason else {},
+    ]

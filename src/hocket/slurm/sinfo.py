@@ -9,7 +9,16 @@ from hocket.model.listings import GroupQuery
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
 from hocket.slurm.job_words import clock
-from hocket.slurm.nodes import SHORT_STATES, Node, names_of, nodes_of
+from hocket.slurm.nodes import (
+    IN_USE,
+    OUT_OF_USE,
+    SHORT_STATES,
+    Node,
+    cores_by_use,
+    names_of,
+    nodes_by_use,
+    nodes_of,
+)
 from hocket.slurm.options import Options
 from hocket.slurm.other_tables import SINFO
 
@@ -22,10 +31,9 @@ _FORMATS = {  # {pool} and {node} are the widths that their names need
     "long": "%{pool}P %.5a %.10l %.5c %.8m %.14G %.6D %.11T %N",
     "": "%{pool}P %.5a %.10l %.6D %.6t %N",
 }
-_IN_USE, _OUT_OF_USE = {"mixed", "allocated"}, {"draining", "drained", "down", "unknown"}
 _NAMED = {
     **{word: {name} for name, short in SHORT_STATES.items() for word in (name, short)},
-    **dict.fromkeys(["alloc", "allocated"], _IN_USE),
+    **dict.fromkeys(["alloc", "allocated"], IN_USE),
     "drain": {"draining", "drained"},
     "all": set(SHORT_STATES),
 }
@@ -43,24 +51,12 @@ def _size(nodes: Nodes) -> int:
     return sum(node.servers for node in nodes)
 
 
-def _count(nodes: Nodes, states: set[str]) -> int:
-    return sum(node.servers for node in nodes if node.state in states)
-
-
 def _nodes_by_use(nodes: Nodes) -> str:
-    counts = (
-        _count(nodes, states) for states in (_IN_USE, {"idle", "reserved", "maint"}, _OUT_OF_USE)
-    )
-    return "/".join(map(str, [*counts, _size(nodes)]))
+    return "/".join(map(str, nodes_by_use(nodes)))
 
 
 def _cores_by_use(nodes: Nodes) -> str:
-    busy = sum(it.servers * it.busy_cores for it in nodes)
-    total = sum(it.servers * it.cores for it in nodes)
-    idle = sum(
-        it.servers * (it.cores - it.busy_cores) for it in nodes if it.state not in _OUT_OF_USE
-    )
-    return f"{busy}/{idle}/{total - busy - idle}/{total}"
+    return "/".join(map(str, cores_by_use(nodes)))
 
 
 def _names(nodes: Nodes) -> str:
@@ -101,6 +97,10 @@ def sinfo(arguments: Sequence[str]) -> int:
     options, others = SINFO.parse(arguments)
     if others:
         raise HocketError(f"{others[0]} is not an option; name nodes with -n")
+    hosts = set(hosts_in(options["nodes"])) if "nodes" in options else None
+    if "json" in options:
+        _print_json(options, hosts)
+        return 0
     asked = Layout(_FIELDS, options, _usual_format(options).format(pool=1, node=1))
     query = GroupQuery(
         reason=asked.has("Reason"),
@@ -108,10 +108,32 @@ def sinfo(arguments: Sequence[str]) -> int:
         use=asked.has("GresUsed", "CPUsState"),
         names="Node" in options or asked.has("NodeHost", "NodeAddr"),
     )
-    hosts = set(hosts_in(options["nodes"])) if "nodes" in options else None
     with Client.for_site() as client:
         print_table(nodes_of(client, query, hosts)[0], options)
     return 0
+
+
+def _print_json(options: Options, hosts: set[str] | None) -> None:
+    from hocket.slurm import json_form, json_nodes  # tables start sooner without them
+
+    json_form.check(options)
+    query = GroupQuery(reason=True, size=True, use=True, names="Node" in options)
+    with Client.for_site() as client:
+        nodes, pools = nodes_of(client, query, hosts)
+        every = nodes if hosts is None else nodes_of(client, GroupQuery(size=True))[0]
+    partitions = {
+        pool.name: json_nodes.partition(
+            pool, pool is pools[0], [node for node in every if node.pool.name == pool.name]
+        )
+        for pool in pools
+    }
+    rows = defaultdict[tuple[object, ...], list[Node]](list)
+    for node in _selected(nodes, options):
+        use = node.server.busy_slots, node.busy_cores, node.busy_memory_mib
+        look = node.pool.name, node.state, node.mark, node.server.reason, node.resources, *use
+        rows[*look, "Node" in options and node.name].append(node)
+    groups = [json_nodes.group(own, partitions[own[0].pool.name]) for own in rows.values()]
+    json_form.print_document({"sinfo": groups}, is_dated=False)
 
 
 def print_table(nodes: list[Node], options: Options) -> None:
@@ -132,7 +154,7 @@ def _usual_format(options: Options) -> str:
 
 
 def _selected(nodes: list[Node], options: Options) -> Iterator[Node]:
-    states = _OUT_OF_USE if "list-reasons" in options else _NAMED["all"]
+    states = OUT_OF_USE if "list-reasons" in options else _NAMED["all"]
     if "states" in options:
         words = set(filter(None, options["states"].lower().split(",")))
         if unknown := words.difference(_NAMED):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hocket.client import Client
 from hocket.model import hostlist
 from hocket.model.api import PENDING, JobQuery, JobSummary
+from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
@@ -27,6 +28,7 @@ from hocket.slurm.selection import (
 ACTIVE = "PENDING,RUNNING,COMPLETING"
 
 _FORMATS = {
+    "only-job-state": "%.18i %.2t",
     "start": "%.18i %.9P %.8j %.8u %.2t %.19S %.6D %20Y %R",
     "long": "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R",
     "": "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R",
@@ -38,6 +40,7 @@ _ORDERS: dict[str, Callable[[JobSummary], object]] = {  # of fields whose text d
     "V": lambda job: int(job.submitted_s),
     "e": lambda job: words.end_s(job) or float("inf"),
     "M": words.ran_s,
+    "m": words.memory_mib,
     "l": lambda job: job.time_limit_s or float("inf"),
     "L": lambda job: float("inf") if (left_s := words.left_s(job)) is None else left_s,
 }
@@ -54,17 +57,32 @@ def squeue(arguments: Sequence[str]) -> int:
     options.setdefault("states", "PENDING" if "start" in options else ACTIVE)
     estimates: dict[str, float] = {}
     usual = next(text for name, text in _FORMATS.items() if name in options or not name)
-    layout = Layout(_fields(estimates), options, usual)
+    layout = Layout(_fields(estimates, "noconvert" not in options), options, usual)
+    is_whole = "json" in options and "only-job-state" not in options
     with Client.for_site() as client:
-        jobs = _jobs(client, options, layout.has("NodeList", "ReasonList", "BatchHost"))
-        if layout.has("StartTime") and any(job.state == "queued" for job in jobs):
+        jobs = _jobs(client, options, is_whole or layout.has("NodeList", "ReasonList", "BatchHost"))
+        if (is_whole or layout.has("StartTime")) and any(job.state == "queued" for job in jobs):
             estimates |= client.estimated_starts()
     orders = _ORDERS | {"S": lambda job: _start_s(job, estimates) or float("inf")}
     for key in reversed(options.get("sort", "S" if "start" in options else "P,t,-p").split(",")):
         field = layout.by_letter(key.lstrip("+-"))
         jobs.sort(key=orders.get(field.letter, field.read), reverse=key[0] == "-")  # type: ignore[arg-type]
-    layout.print(jobs)
+    if "json" in options:
+        _print_json(jobs, options, estimates)
+    else:
+        layout.print(jobs)
     return 0
+
+
+def _print_json(jobs: list[JobSummary], options: Options, estimates: Mapping[str, float]) -> None:
+    from hocket.slurm import json_form, json_jobs  # tables start sooner without them
+
+    json_form.check(options)
+    if "only-job-state" in options:
+        json_form.print_document({"jobs": list(map(json_jobs.job_state, jobs))}, is_dated=False)
+    else:
+        records = [json_jobs.queued(job, _start_s(job, estimates)) for job in jobs]
+        json_form.print_document({"jobs": records})
 
 
 def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary]:
@@ -102,9 +120,12 @@ def _start_s(job: JobSummary, estimates: Mapping[str, float]) -> float | None:
     return estimates.get(job.job) if job.state in PENDING else job.started_s
 
 
-def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
+def _fields(estimates: Mapping[str, float], may_convert: bool) -> list[Field[JobSummary]]:
     def start(job: JobSummary) -> str:
         return words.date(_start_s(job, estimates), "N/A")
+
+    def memory(job: JobSummary) -> str:
+        return words.size(words.memory_mib(job), may_convert)
 
     def where(job: JobSummary) -> str:
         return f"({words.reason(job)})" if job.state in PENDING else job.nodes
@@ -131,11 +152,19 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
         Field("r", "Reason", "REASON", words.reason),
         Field("R", "ReasonList", "NODELIST(REASON)", where),
         Field("N", "NodeList", "NODELIST", lambda job: job.nodes),
-        Field("B", "BatchHost", "EXEC_HOST", first_node),
+        Field("B", "BatchHost", "EXEC_HOST", lambda job: words.first_node(job) or "n/a"),
         Field("Y", "SchedNodes", "SCHEDNODES", lambda job: "(null)"),
         Field("D", "NumNodes", "NODES", lambda job: job.fewest_servers or job.servers),
-        Field("b", "tres-per-node", "TRES_PER_NODE", _gpus_per_node),
-        Field("", "tres-alloc", "TRES_ALLOC", words.resources),
+        Field("b", "tres-per-node", "TRES_PER_NODE", lambda job: words.gpus_per_node(job) or "N/A"),
+        Field("", "tres-alloc", "TRES_ALLOC", lambda job: words.resources(job, may_convert)),
+        Field("C", "NumCPUs", "CPUS", words.cores),
+        Field("c", "MinCpus", "MIN_CPUS", lambda job: job.cores),
+        Field("m", "MinMemory", "MIN_MEMORY", memory),
+        Field("", "Cluster", "CLUSTER", lambda job: CLUSTER_NAME),
+        Field(
+            "", "EligibleTime", "ELIGIBLE_TIME", lambda it: words.date(words.eligible_s(it), "N/A")
+        ),
+        Field("", "PendingTime", "PENDING_TIME", _waited_s),
         Field("p", "Priority", "PRIORITY", lambda job: job.priority),
         Field("Q", "PriorityLong", "PRIORITY", lambda job: job.priority),
         Field("V", "SubmitTime", "SUBMIT_TIME", lambda job: words.date(job.submitted_s)),
@@ -148,13 +177,9 @@ def _fields(estimates: Mapping[str, float]) -> list[Field[JobSummary]]:
     ]
 
 
-def first_node(job: JobSummary) -> str:
-    return hostlist.expand(job.nodes)[0] if job.nodes else "n/a"
+def _waited_s(job: JobSummary) -> int:
+    return max(0, int((words.started_s(job) or job.finished_s or time.time()) - job.submitted_s))
 
 
 def _index(job: JobSummary) -> str:
     return job.job.partition("_")[2].strip("[]") or "N/A"
-
-
-def _gpus_per_node(job: JobSummary) -> str:
-    return f"gres/gpu:{job.accelerators // job.servers}" if job.accelerators else "N/A"

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from hocket.agent.shim import node_lists
 from hocket.agent.shim.batch_folder import DEPUTY_OPTION
+from hocket.agent.shim.job_signals import NAME_VARIABLE
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, lost_servers, merged, start_step
@@ -110,6 +111,7 @@ def _pieces(
                 tasks := lay_out(options, shared, has_input, has_terminal, command, part)
             )
             variables = ({} if steps[1:] else _flows(tasks)) | _step_variables(options)
+            variables[NAME_VARIABLE] = given.get("job-name") or Path(command[0]).name
             wanted = StepSpec(tuple(command), variables, input=has_input)
             asked.append((options, replace(wanted, container=_container(options))))
     for (options, wanted), tasks in zip(asked, as_one_step(laid_out), strict=True):

@@ -43,7 +43,7 @@ class Step:
         """`is_own`: the job itself started it, so its processes are part of the job's work."""
         self.is_own = is_own
         self.abandoned_after_s = abandoned_after_s
-        self.heard_s = time.monotonic()
+        self.started_s, self.heard_s = time.time(), time.monotonic()
         self.clients_node_rank = 0  # if that is inside the job
         self.hung_up_s: float | None = None
         self.room_at_end_bytes = 0  # set once its job is ending
@@ -239,7 +239,7 @@ class Step:
 
     def _note_strays_and_hang_up(self) -> None:
         """A launcher that dies of the signal leaves workers that are no longer known as its."""
-        found = [each for leader in self._leaders() for each in _below(leader)]
+        found = [each for leader in self._leaders() for each in below(leader)]
         with self._changed:
             self.strays += found
         self._send_hang_up()
@@ -260,7 +260,7 @@ class Step:
             leader.pid: [
                 each
                 for command in commands
-                for each in (command, *_below(command))
+                for each in (command, *below(command))
                 if each.group == command.group
             ]
             for leader in self._leaders()
@@ -268,7 +268,7 @@ class Step:
         }
 
     def _in_other_groups(self) -> list[Process]:
-        return [it for leader in self._leaders() for it in _below(leader) if it.group != leader.pid]
+        return [it for leader in self._leaders() for it in below(leader) if it.group != leader.pid]
 
     def _copy(self, process: StepProcess, theirs: Stdio, streams: dict[int, str]) -> None:
         for descriptor in set(theirs):
@@ -337,15 +337,15 @@ def in_thread(work: Callable[..., None], *arguments: object) -> bool:
 
 def _kill_trees(processes: list[Process]) -> None:
     for process in filter(Process.now, processes):
-        for each in [process, *_below(process)]:
+        for each in [process, *below(process)]:
             each.send(signal.SIGKILL)
 
 
-def _below(process: Process, depth: int = MOST_DEPTH) -> Iterator[Process]:
+def below(process: Process, depth: int = MOST_DEPTH) -> Iterator[Process]:
     """Its descendants. An id that was used again while they were being listed is left out."""
     children = list(process.children()) if depth else []
     still_there = set(children_of(process.pid)) if children and process.now() else set()
     for child in children:
         if child.pid in still_there:
             yield child
-            yield from _below(child, depth - 1)
+            yield from below(child, depth - 1)

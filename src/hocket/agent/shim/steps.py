@@ -23,6 +23,7 @@ from typing import NamedTuple
 from hocket.agent.shim.batch_folder import DEPUTY_OPTION, asks_for_requeue
 from hocket.agent.shim.container import StepContainers
 from hocket.agent.shim.job_clock import JobClock
+from hocket.agent.shim.job_signals import EVERY_STEP, JobSignals, listed
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
@@ -87,6 +88,7 @@ class Steps:
         self.stop_orders = StopOrders(
             orders["trainer"], TimeLimit(orders), orders["environment"].get(PARTS_VARIABLE)
         )
+        self.signals = JobSignals(bool(orders["batch"]))
         self.containers = StepContainers(orders)
         self.have_saved = False  # then the codes of the wrappers that the shim kills are hidden
         self.trainers_step: Step | None = None  # for `--after-save`, so its container stays
@@ -134,6 +136,8 @@ class Steps:
             return hear(body)
         if verb == "tell" and is_own:
             return self._hear(name, body)
+        if name == EVERY_STEP:
+            return self._answer_for_all(verb, body)
         if verb == "start" and name == SHELL:
             raise Refusal("conflict", "that name is kept for an interactive job's command")
         if verb == "start":
@@ -253,6 +257,19 @@ class Steps:
         is_owed = may_return and step.is_own and any(step.untaken())
         away_s = time.monotonic() - max(step.heard_s, PAUSES.woke_s())
         return step.hung_up_s is None and away_s < (_AWAY_AT_END_S if is_owed else STEP_FLUSH_S)
+
+    def _answer_for_all(self, verb: str, body: Json) -> Json:
+        with self.lock:
+            steps = [step for step in self._steps.values() if step.servers and step.running]
+        if verb != "signal":
+            return listed(steps)
+        if earlier := self.signals.earlier_answer(body):  # which may be why the job is ending
+            return earlier
+        if self._is_closed:  # and a signal could spoil its save
+            raise _too_late()
+        if self.signals.command is None:
+            raise Refusal("retry_later", "the job has yet to begin")
+        return self.signals.send(body, steps)
 
     def _pass_to(self, step: Step, verb: str, body: Json) -> Json:
         if verb == "read":

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from hocket.model import api, hostlist
 from hocket.model.arrays import split_id
+from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.state import calendar, elements, parts
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
@@ -29,8 +30,13 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     is_in_line = is_free and (job.state == "queued" or job.is_ready)
     is_open = job.state in api.PENDING and not job.keeps_until_s
     sizes = job.sizes(state.ledger.cluster) if is_open else ()
+    bare = summaries.bare(job)
+    if job.state in api.PENDING:
+        bare = replace(
+            sized(state, job, bare), queued_s=summaries.if_later(job, state.ledger.origin_s)
+        )
     return replace(
-        in_its_pool(state, summaries.bare(job)),
+        in_its_pool(state, bare),
         state=shown,
         started_s=started_s,
         array=counts,
@@ -43,6 +49,13 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         waits_for=_waits_for(state, job) if is_in_line else None,
         nodes=hostlist.compress(names) if names else "",
     )
+
+
+def sized(state: State, job: Job, shown: api.JobSummary) -> api.JobSummary:
+    """Also for a job that has no record of its servers' size."""
+    spec, size = job.spec, resources.shown_size(state, job)
+    slots = min(job.accelerators, size.slots)
+    return replace(shown, cores=size.cores_of(spec, slots), memory_gib=size.memory_of(spec, slots))
 
 
 def holds_of(state: State, job: Job) -> tuple[api.Hold, ...]:

@@ -25,14 +25,13 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.api import bad_hardware, calendar, loan_reasons, sets, time_limits
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import with_use
-from hocket.scheduler.api.job_summaries import summary
+from hocket.scheduler.api.job_summaries import sized, summary
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core.attempts import (
     checkpoints,
     expected_ends,
     holds,
-    resources,
     rooms,
     stop_proposals,
 )
@@ -403,14 +402,11 @@ def _log_of(job: Job, query: api.LogQuery, servers: int, slots: int) -> tuple[in
 
 def detail(replica: Replica, job: Job) -> api.JobDetail:
     track = replica.telemetry.tracks.get(job.id)
-    size = resources.shown_size(replica.state, job)
-    slots = min(job.accelerators, size.slots)
     own_flows = job.spec.flow_factor * replica.state.ledger.cluster.flows_per_pair
+    shown = with_use(replica.uses, summary(replica.state, job, with_nodes=True))
     return api.JobDetail(
-        **asdict(with_use(replica.uses, summary(replica.state, job, with_nodes=True))),
+        **asdict(sized(replica.state, job, shown)),
         spec=job.spec.as_shown(),
-        cores=size.cores_of(job.spec, slots),
-        memory_gib=size.memory_of(job.spec, slots),
         tasks=[_task_view(replica.state, job, number) for number in job.placement.servers],
         slots=job.placement.slots,
         timing=job.timing,

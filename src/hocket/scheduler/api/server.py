@@ -24,6 +24,7 @@ from hocket.scheduler.api import (
     calendar,
     history_pages,
     job_lists,
+    job_signals,
     jobs,
     openapi,
     overview,
@@ -48,6 +49,7 @@ PROBERS, PROBES = "a probe without valid credentials", ("/healthz", "/readyz")  
 HANDLERS = (
     jobs.handlers
     | job_lists.handlers
+    | job_signals.handlers
     | overview.handlers
     | server_lists.handlers
     | sharing.handlers

@@ -14,6 +14,7 @@ from msgspec.structs import astuple, fields
 from hocket.model.api import JobSummary
 from hocket.model.resources import ServerSize
 from hocket.model.use import JobTotals
+from hocket.scheduler.core.machine import DATE_SLACK_S
 from hocket.scheduler.core.state.job import Job
 
 _FIELDS = fields(JobSummary)
@@ -27,6 +28,7 @@ def bare(job: Job) -> JobSummary:
     """What the job's own record says. Its pool and servers are only as its spec has them."""
     spec, latest, size = job.spec, job.latest, job.server_size or ServerSize()
     has_no_code = job.state == "cancelled" or (job.array and not job.is_finished)
+    slots = min(job.accelerators, size.slots)
     return JobSummary(
         job=job.id,
         key=job.key,
@@ -60,6 +62,9 @@ def bare(job: Job) -> JobSummary:
         out_of_time=job.stop_cause == "time_limit",
         out_of_memory=latest.outcome.out_of_memory,
         allocated_cores=latest.width * size.cores_of(spec, len(latest.placement.slots)),
+        cores=size.cores_of(spec, slots),
+        memory_gib=size.memory_of(spec, slots),
+        queued_s=_queued_s(job),
         borrow=spec.borrow,
         qos=spec.env.get("SLURM_JOB_QOS", "borrow").lower() if spec.borrow else "normal",
         evictions=job.totals.evictions,
@@ -67,6 +72,19 @@ def bare(job: Job) -> JobSummary:
         part=spec.part,
         evicted_runs=job.totals.evicted_runs,
     )
+
+
+def _queued_s(job: Job) -> float | None:
+    """Of a job that has left the queue since. Its record has that moment only as an uptime."""
+    latest = job.latest
+    if latest.number and latest.placed_uptime_s >= job.queued_uptime_s:
+        return if_later(job, latest.placed_s - latest.placed_uptime_s)
+    return if_later(job, job.finished_s - job.finished_uptime_s) if job.finished_s else None
+
+
+def if_later(job: Job, origin_s: float) -> float | None:
+    queued_s = origin_s + job.queued_uptime_s
+    return queued_s if queued_s > job.submitted_s + DATE_SLACK_S else None
 
 
 def to_keep(job: Job) -> JobSummary | None:

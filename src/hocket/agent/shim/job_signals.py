@@ -1,0 +1,67 @@
+"""Lists the steps of a job's sruns, and signals them or the job. See `model.job_signals`."""
+
+import signal
+import threading
+from collections import deque
+from collections.abc import Collection
+
+from hocket.agent.shim.launcher import past_launcher
+from hocket.agent.shim.orders import Json
+from hocket.agent.shim.process_tree import Process, read_process
+from hocket.agent.shim.step import SIGNAL_KEYS_KEPT, Step, below
+from hocket.site.prctl import STEP_CLIENT_TITLE
+
+EVERY_STEP = "*"
+NAME_VARIABLE = "HOCKET_STEP_NAME"
+_MOST_LETTERS = 128
+
+
+class JobSignals:
+    def __init__(self, has_script: bool) -> None:
+        # The ids of the job's own processes, until they are reaped. None before it has begun.
+        self.command: Collection[int] | None = None
+        self._has_script = has_script
+        self._answers = deque[tuple[str, Json]](maxlen=SIGNAL_KEYS_KEPT)
+        self._lock = threading.Lock()
+
+    def earlier_answer(self, body: Json) -> Json | None:
+        with self._lock:
+            return dict(self._answers).get(str(body["key"]))
+
+    def send(self, body: Json, steps: list[Step]) -> Json:
+        number, to, only = signal.Signals[body["signal"]], body.get("to", "tasks"), body.get("step")
+        steps = [step for step in steps if to != "script" and only in (None, step.holder)]
+        with self._lock:
+            if answer := dict(self._answers).get(key := str(body["key"])[:_MOST_LETTERS]):
+                return answer
+            self._answers.append((key, answer := listed(steps)))
+        for step in steps:
+            (step.signal_tree if number == signal.SIGKILL else step.signal)(number)
+        if only is None and (to != "tasks" or not self._has_script):
+            for process in self._of_the_command(with_children=to != "script"):
+                process.send(number)
+        return answer
+
+    def _of_the_command(self, with_children: bool) -> list[Process]:
+        """An srun is left out, or it would pass the signal on to tasks that have already had it."""
+        unreaped = self.command or ()
+        leaders = filter(None, map(read_process, list(unreaped)))
+        found = [it for each in leaders if each.pid in unreaped for it in past_launcher(each)]
+        if not with_children:
+            return found
+        found += [it for each in found for it in below(each) if it.group == each.group]
+        return [it for it in found if it.title != STEP_CLIENT_TITLE]
+
+
+def listed(steps: list[Step]) -> Json:
+    return {
+        "steps": [
+            {
+                "number": step.holder,
+                "name": str(step.processes[0].variables.get(NAME_VARIABLE, ""))[:_MOST_LETTERS],
+                "started_s": step.started_s,
+                "tasks": len(step.processes),
+            }
+            for step in steps
+        ]
+    }

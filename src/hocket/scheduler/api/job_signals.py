@@ -1,0 +1,63 @@
+"""The routes that ask all the shims of a job. An operator may use them too."""
+
+import asyncio
+
+from msgspec import json
+
+from hocket.model import routes, steps
+from hocket.model.api import Problem
+from hocket.model.job_signals import (
+    EVERY_STEP,
+    SERVERS_A_PAGE,
+    LocalSteps,
+    RunningSteps,
+    SignalJob,
+    StepQuery,
+)
+from hocket.model.messages import AskStep, StepVerb
+from hocket.model.words import listing
+from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.core.state.commands import Refused
+
+handlers = Handlers()
+
+
+@handlers.of(routes.STEPS)
+async def list_steps(call: Call[StepQuery]) -> RunningSteps:
+    return await _ask_all(call, "read")
+
+
+@handlers.of(routes.SIGNAL)
+async def signal(call: Call[SignalJob]) -> RunningSteps:
+    return await _ask_all(call, "signal")
+
+
+async def _ask_all(call: Call[StepQuery] | Call[SignalJob], verb: StepVerb) -> RunningSteps:
+    job, state, first = await call.single_job(), call.replica.state, call.input.node_rank
+    attempt = job.attempt if call.input.attempt is None else call.input.attempt
+    if attempt != job.attempt or not job.is_placed:
+        raise Refused("conflict", f"attempt {attempt} of job {job.id} is not running")
+    body = json.encode(call.input)
+    question = AskStep(0, job.id, job.attempt, job.user, job.key, verb, EVERY_STEP, body)
+
+    async def ask(server: int) -> LocalSteps | Problem:
+        if (reply := await call.replica.ask_step(server, question)) is None:
+            return Problem("unknown", "it does not answer")
+        answer = steps.decode_reply(reply.line, LocalSteps)
+        if isinstance(answer, Problem) and answer.code == "not_found":
+            return Problem("conflict", "an earlier release started the job")
+        return answer
+
+    page = enumerate(job.placement.servers[first : first + SERVERS_A_PAGE], first)
+    servers = {rank: number for rank, number in page if state.servers[number].task_of(job.id)}
+    answers = dict(zip(servers, await asyncio.gather(*map(ask, servers.values())), strict=True))
+    problems = {rank: it for rank, it in answers.items() if isinstance(it, Problem)}
+    if len(problems) < len(answers):  # the signal may be why the others are ending
+        problems = {rank: it for rank, it in problems.items() if it.message != steps.ENDING}
+    if problems and verb == "signal":
+        problem = next(iter(problems.values()))
+        names = listing([state.server_name(servers[rank]) for rank in problems])
+        is_untouched = len(problems) == len(answers) and {*problems.values()} == {problem}
+        raise Refused(problem.code if is_untouched else "unknown", f"{names}: {problem.message}")
+    found = {rank: it.steps for rank, it in answers.items() if isinstance(it, LocalSteps)}
+    return RunningSteps({rank: own for rank, own in found.items() if own}, list(problems))

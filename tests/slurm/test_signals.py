@@ -1,0 +1,113 @@
+"""`scancel --signal` and `scontrol show step`."""
+
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from hocket.client import Client, Refused
+from hocket.model import routes
+from hocket.model.job_signals import SignalJob
+from hocket.model.spec import JobSpec
+from tests.slurm.test_scripts import submit
+from tests.waiting import eventually
+
+# It notes each signal in the file `heard`, and then says that it is ready.
+LISTENER = """\
+import signal, sys
+awaited = {signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGXCPU}
+signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
+def note(what):
+    with open("heard", "a") as file:
+        file.write(f"{sys.argv[1]}:{what}\\n")
+note("ready")
+while True:
+    note(signal.sigwait(awaited).name[3:])
+"""
+SCRIPT = """
+#SBATCH -N2 --gpus-per-node=1 -J signalled
+srun -J first python listener.py first &
+until [ "$(grep -c first heard)" = 2 ]; do sleep 0.1; done
+srun --overlap -N1 -n1 python listener.py second &
+python listener.py child &
+exec python listener.py script
+"""
+EVERYBODY = {"first": 2, "second": 1, "child": 1, "script": 1}
+
+
+def run(line):
+    return subprocess.run(line, shell=True, capture_output=True, text=True)
+
+
+def printed(line):
+    done = run(line)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def heard(what):
+    words = (line.split(":") for line in Path("heard").read_text().split())
+    return dict(Counter(who for who, it in words if it == what))
+
+
+@pytest.fixture
+def listener(commands):
+    Path("listener.py").write_text(LISTENER)
+    Path("heard").touch()
+
+
+def test_a_signal_reaches_those_that_it_would_under_slurm_and_each_once(client, listener):
+    job = submit(SCRIPT)
+    eventually(lambda: heard("ready") == EVERYBODY)
+    rows = [row.split() for row in printed(f"scontrol -o show step {job}").splitlines()]
+    assert [(row[0], *row[-3:]) for row in rows] == [
+        (f"StepId={job}.batch", "Nodes=1", "Tasks=1", "Name=batch"),
+        (f"StepId={job}.0", "Nodes=2", "Tasks=2", "Name=first"),
+        (f"StepId={job}.1", "Nodes=1", "Tasks=1", "Name=python"),
+    ]
+    reached = {
+        f"USR1 --full {job}": EVERYBODY,
+        "USR2 --name signalled": {"first": 2, "second": 1},
+        f"ALRM --batch {job}": {"script": 1},
+        f"XCPU {job}.1": {"second": 1},
+    }
+    for options, wanted in reached.items():
+        printed(f"scancel --signal {options}")
+        eventually(lambda: heard(options[:4]) == wanted)  # noqa: B023
+    printed(f"scancel {job}.0")
+    eventually(lambda: "not found" in run(f"scontrol show step {job}.0").stderr)
+    assert [heard(options[:4]) for options in reached] == list(reached.values())
+    assert client.status(job).state == "running"
+    printed(f"scancel -s KILL {job}")
+    assert client.wait(job).state == "cancelled"
+
+
+def test_a_repeated_request_sends_one_signal_and_only_to_its_attempt(client, listener, monkeypatch):
+    job = client.submit(JobSpec(("python", "listener.py", "plain"), 2)).job
+    eventually(lambda: heard("ready") == {"plain": 2})
+    for _ in range(2):
+        client.call(routes.SIGNAL, SignalJob("SIGUSR1", "once", attempt=1), job=job)
+        eventually(lambda: heard("USR1") == {"plain": 2})
+    with pytest.raises(Refused, match=r"attempt 2 .* is not running"):
+        client.call(routes.SIGNAL, SignalJob("SIGUSR1", "other", attempt=2), job=job)
+    monkeypatch.delenv("HOCKET_USER")
+    with Client.for_site() as operator:
+        operator.call(routes.SIGNAL, SignalJob("SIGUSR2", "last", attempt=1), job=job)
+    eventually(lambda: heard("USR2") == {"plain": 2})
+    assert heard("USR1") == {"plain": 2}
+
+
+def test_a_signal_that_cannot_be_sent_changes_nothing(client, commands):
+    job = submit("\n#SBATCH --hold\ntrue")
+    refusals = {
+        f"-s TERM {job}": "is not running",
+        f"{job}.0": "is not running",
+        "-s USR1 999999": "is not running",
+        f"-s STOP {job}": "cannot honour --signal=STOP",
+        f"{job}.first": "is not a step",
+        f"{job} {job}.0": "either jobs or steps",
+    }
+    for options, words in refusals.items():
+        assert (done := run(f"scancel {options}")).returncode == 1 and words in done.stderr
+    assert client.status(job).state == "held"
