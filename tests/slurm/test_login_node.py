@@ -56,7 +56,7 @@ def test_srun_makes_a_job_that_takes_its_input_and_gives_its_exit_code(client, c
     assert shell("srun --gpus=1 -J seven sh -c 'exit 7' </dev/null").returncode == 7
     failed = client.wait(client.jobs(JobQuery(name="seven")).jobs[0].job, DEADLINE_S)
     assert (failed.state, failed.exit_code, failed.accelerators) == ("failed", 7, 1)
-    for option in "--licenses=x", "--mpi=pmix", "--signal=USR1":
+    for option in "--licenses=x", "--mpi=pmi2", "--signal=USR1":
         assert "cannot honour" in shell(f"srun {option} true </dev/null").stderr
     assert len(client.jobs(JobQuery(since_s=failed.submitted_s)).jobs) <= 2
 

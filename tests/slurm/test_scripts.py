@@ -123,12 +123,12 @@ def test_any_shell_has_srun(client: Client, first_line: str) -> None:
 def test_a_failed_task_fails_srun_and_is_shown_by_wait(client: Client) -> None:
     job = submit("""
         #SBATCH -N2
-        srun --mpi=${MPI-pmix} true
+        srun --mpi=${MPI-pmi2} true
         srun -K sh -c '[ $SLURM_PROCID = 0 ] && exec sleep 600; echo no disk; exit 9'
         """)
     waited = shell(f"hocket wait {job}")
     assert waited.returncode == 9
-    for expected in "cannot honour --mpi=pmix", "no disk", "task 1: Exited with exit code 9":
+    for expected in "cannot honour --mpi=pmi2", "no disk", "task 1: Exited with exit code 9":
         assert expected in waited.stderr
     assert "its script exited with 9" in waited.stderr
 

@@ -5,6 +5,7 @@ import os
 import signal
 
 STEP_CLIENT_TITLE = "srun"  # by which a shim knows a process that stands for steps
+PMIX_SERVER_TITLE = "hocket-pmix"  # and one that they need until their end
 
 _SET_PARENT_DEATH_SIGNAL = 1
 _DROP_CAPABILITY = 24

@@ -75,6 +75,10 @@ def with_variables(given: Options) -> Options:
     return overridden({name: found[name] for name in found.keys() - inherited}, given)
 
 
+def uses_pmix(options: Options) -> bool:
+    return options.get("mpi", "none").lower() != "none"
+
+
 def lay_out(
     options: Options,
     shared: BinaryIO,
@@ -276,15 +280,18 @@ def _wholes(nodes: int, width: int) -> list[Share]:
 
 def _needs(options: Options, shape: Shape, has_input: bool) -> list[Share]:
     """On each of the step's nodes. A step that counts its GPUs is held back by those alone."""
-    if has_input and max(shape.tasks) > MOST_STEPS:
-        raise HocketError(f"only {MOST_STEPS} tasks on a node can have input; add `</dev/null`")
+    servers = int(uses_pmix(options))  # each is a step of one process
+    if has_input and max(shape.tasks) > (most := MOST_STEPS - servers):
+        raise HocketError(f"only {most} tasks on a node can have input; add `</dev/null`")
+    if servers and max(shape.tasks) >= MOST_PROCESSES:
+        raise HocketError(f"--mpi=pmix allows {MOST_PROCESSES - 1} tasks on a node")
     gpus, cpus = gpus_on_each(options, shape), 0
     if "overlap" in options:
         gpus = [0] * len(gpus)
     elif not shape.gpus and options.keys() & {"exclusive", "exact"}:
         cpus = number(options, "cpus-per-task") or 1
     return [
-        Share(own, cpus * tasks, tasks if has_input else 1, tasks)
+        Share(own, cpus * tasks, (tasks if has_input else 1) + servers, tasks + servers)
         for own, tasks in zip(gpus, shape.tasks, strict=True)
     ]
 

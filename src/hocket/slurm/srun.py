@@ -9,8 +9,8 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
-from functools import cache
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
+from functools import cache, partial
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -44,7 +44,7 @@ from hocket.slurm.binding import nodes_in
 from hocket.slurm.commands import SRUN
 from hocket.slurm.deputy import Caller, become_caller
 from hocket.slurm.environment import exported, job_named, umask_variable
-from hocket.slurm.layout import Task, as_one_step, lay_out, with_variables
+from hocket.slurm.layout import Task, as_one_step, lay_out, uses_pmix, with_variables
 from hocket.slurm.options import Options, cannot_honour, is_on, number, time_limit_s
 from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams, say
@@ -79,7 +79,9 @@ def srun(arguments: Sequence[str]) -> int:
             pieces = list(_pieces(arguments, shared, caller, tidying, lost))
         if caller and caller.has_terminal:
             options, wanted, tasks, _ = pieces[0]
-            return _leave_to_caller(options, wanted, min(tasks, key=lambda task: task.rank))
+            first = pieces[0]._replace(tasks=[min(tasks, key=lambda task: task.rank)])
+            with _serving_pmix([first], lambda: None, ()):
+                return _leave_to_caller(options, wanted, first.tasks[0])
         try:
             exit_code = _run(pieces)
         except StepLost:  # its shim will add what it still has
@@ -199,6 +201,30 @@ def _container(options: Options) -> StepContainer | None:
         raise HocketError(in_words(error)) from None
 
 
+@contextmanager
+def _serving_pmix(
+    pieces: list[_Piece], kill: Callable[[], None], signals: Sequence[str]
+) -> Iterator[Callable[[int], None]]:
+    """Adds to the tasks' variables, if they want PMIx. Yields whom to tell of each one's exit."""
+    if not any(uses_pmix(piece.options) for piece in pieces):
+        yield lambda _: None
+        return
+    from hocket.slurm.pmix.world import NoServer, World  # most steps start sooner without it
+
+    tasks = [task for piece in pieces for task in piece.tasks]
+    containers = {piece.tasks[0].part: piece.wanted.container for piece in pieces}
+    as_root = {part for part, it in containers.items() if it and it.options.as_root}
+    with closing(World(tasks, kill)) as world:
+        try:
+            variables = world.open(partial(_start, signals=signals), as_root)
+        except NoServer:
+            with failing_the_job():
+                raise
+        for task in tasks:
+            task.variables.update(variables[task.rank])
+        yield world.note_exit
+
+
 def _run(pieces: list[_Piece]) -> int:
     """Returns the exit code of the first task to fail, whose end need not be heard of first."""
     options, piece_of = pieces[0].options, {piece.tasks[0].part: piece for piece in pieces}
@@ -209,6 +235,8 @@ def _run(pieces: list[_Piece]) -> int:
     tasks_of: dict[Step, list[Task]] = {}
     all_started = threading.Event()
     with forward_signals() as steps, ExitStack() as before_closing:
+        kill = partial(_kill_after, 0, steps, all_started)
+        note_exit = before_closing.enter_context(_serving_pmix(pieces, kill, steps.received))
         before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
@@ -234,6 +262,7 @@ def _run(pieces: list[_Piece]) -> int:
                 streams.write(task.rank, event.stream, event.data)
                 continue
             streams.finish(task.rank)
+            note_exit(task.rank)
             if wait_s and not has_ended:
                 _kill_after(wait_s, steps, all_started)
             has_ended = True
@@ -241,7 +270,7 @@ def _run(pieces: list[_Piece]) -> int:
                 continue
             failed_s = step.failed_s[event.process]
             if kills and not exit_code:
-                _kill_after(0, steps, all_started)
+                kill()
             if failed_s < first_failed_s or not kills:
                 where = f"{task.host}: task {task.rank}"
                 say(f"srun: error: {where}: Exited with exit code {event.code}")

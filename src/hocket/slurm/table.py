@@ -230,7 +230,7 @@ TABLE = (
     Row("ignore-pbs", HONOURED, None, "SBATCH_IGNORE_PBS"),
     Row("external", REFUSED, None),
     Row("jobid=", None, HONOURED, "SLURM_JOB_ID"),
-    Row("mpi=", None, _only("none"), "SLURM_MPI_TYPE"),
+    Row("mpi=", None, _only("none|pmix(_v[3-9])?"), "SLURM_MPI_TYPE"),
     Row("resv-ports[=]", REFUSED, REFUSED, "SLURM_RESV_PORTS"),
     Row("external-launcher[=]", None, HARMLESS, "SLURM_EXTERNAL_LAUNCHER"),
     Row("multi-prog", None, REFUSED, "SLURM_SRUN_MULTI"),
