@@ -380,6 +380,7 @@ FaultKind = Literal[
     "pause job",
     "hostile user",
     "broken power command",
+    "failed hook",
     "twin",
 ]
 

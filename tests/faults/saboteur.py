@@ -391,8 +391,9 @@ class Saboteur:
         replicas: Iterable[int] = (),
         detail: str = "",
         key: str = "",
+        ago_s: float = 0.0,
     ) -> None:
-        began_s = time.monotonic()
+        began_s = time.monotonic() - ago_s
         self._faults.append(Fault(kind, began_s, 0, (*servers,), (*replicas,), detail, key))
 
     def _fault_of(self, nodes: Collection[Node], kind: FaultKind, detail: str = "") -> Fault:

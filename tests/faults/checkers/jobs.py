@@ -204,7 +204,7 @@ def _was_stopped(history: History, key: str, job: str, attempt: int) -> bool:
 
 
 def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
-    """None of it began, and it met a fault on standby or a full disk, or was duly handed back."""
+    """None of it began, and it was duly handed back, or met a fault that keeps jobs off."""
     if any(process.started.attempt == attempt for process in history.processes_of[key]):
         return False
     servers = history.ordered_to[job, attempt]
@@ -213,7 +213,7 @@ def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
     was_on_standby = size > 1 and (job, attempt) not in history.told_to_start
     if was_on_standby and _could_go_unheard(history, size, servers, from_s, to_s):
         return True
-    if history.struck(servers, from_s, to_s, {"full disk"}):
+    if history.struck(servers, from_s, to_s, {"full disk", "failed hook"}):
         return True
     is_handed_back = len(servers) == 1 and (job, attempt) in history.handed_back
     return is_handed_back and _was_failing(history, min(servers), from_s, to_s)
