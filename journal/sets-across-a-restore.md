@@ -13,3 +13,14 @@ and in 3 a running part was killed. With `--no-kill` and one lost server, 36 of 
 **Not chosen:** noting the set's end on the held part. A part that the backup lacks has no record to note it on.
 
 All 216 cases are now in `tests/scheduler/core/test_sets_across_a_restore.py`. Not played: a backup that was taken while such a script was still starting.
+
+## A second try
+
+2,500 random pairs of runs, with and without a restore, then found three more.
+
+- A component ran for ever after its script had succeeded, since `settle` skipped the look at finished parts when a sibling changed in the same entry. It now looks whenever any part is restored.
+- A part that crashed after a restore was held, and left the others running, so nothing could be released. They are now held with it, if they were placed with it.
+  The first form of that rule also followed a component's time limit, and killed a sound script in 7 runs. It now follows only a failure.
+- A held part that had run showed as cancelled when its set failed. It now fails.
+
+One of the 2,500 still differs: a component that had run out of time shows as cancelled, after its script was cancelled.

@@ -96,3 +96,13 @@ def test_a_script_that_has_lost_a_server_goes_on(loss, moment, order):
         site.fence(2) if (number, loss) == (2, "fenced") else site.hear(number)
     assert (site.state_of(job), sorted(number for number, _ in site.alive)) == ("running", [0, 1])
     assert [it.lost_peers for it in desired(site.state, 0).launches] == [(2,)]
+
+
+@pytest.mark.parametrize("moment", ["absent", "waiting", "running"])
+def test_no_component_outlives_a_script_that_crashes_after_the_restore(moment):
+    site, backups = started_set("hetjob")
+    site.restore(backups[moment])
+    site.hear(0, 1, 2, 3)
+    site.end("1", CRASH)
+    assert not site.alive
+    assert {site.state_of(job) for job in "12"} in ({"held"}, {"failed"})

@@ -39,7 +39,7 @@ def settle(state: State) -> None:
         job = state.jobs[changed.popitem()[0]]
         if job.is_finished or job.cancelled:
             _after_an_end(state, job)
-        elif _is_restored(job):  # the log may have heard of another's end before it knew this part
+        if any(map(_is_restored, parts.unfinished(state, job))):  # it may have missed an end
             for other in filter(_has_ended_its_set, parts.of(state, job)):
                 _after_an_end(state, other)
         own = [it for it in parts.unfinished(state, job) if it.starts_with and _goes_on(it)]
@@ -102,7 +102,9 @@ def _end(state: State, own: list[Job], end: End, reason: str) -> None:
     for job in own:
         if end != "cancel" and job.may_have_run and state.why_it_may_run(job.id):
             continue  # until it is adopted, or known to run nowhere
-        if end == "cancel" or not _has_begun(job):
+        if end == "fail" and job.may_have_run and job.latest.held_end_s:
+            lifecycle.finish(state, job, "fail", job.latest.held_end_s)
+        elif end == "cancel" or not _has_begun(job):
             lifecycle.cancel(state, job, reason)
         else:
             transitions.stop(
@@ -111,7 +113,6 @@ def _end(state: State, own: list[Job], end: End, reason: str) -> None:
 
 
 def _keep_together(state: State, own: list[Job]) -> None:
-    """After a restore the log may lack any part's attempt, so none is stopped for another."""
     part = own[0].spec.part
     assert part
     away = [job for job in own if not (job.state in ("starting", "running") or job.claim)]
@@ -119,7 +120,7 @@ def _keep_together(state: State, own: list[Job]) -> None:
         for job in own:
             _let_begin(state, state.put_job(job.with_backoff(starts_with=0)))
     elif any(job.restored for job in own):
-        return
+        _follow_into_a_hold(state, own)
     elif away:
         _call_back(state, own, min(away, key=lambda job: job.stop_cause == "eviction"))
     elif all(_has_begun(job) or _is_ready(job) for job in own):
@@ -130,6 +131,17 @@ def _keep_together(state: State, own: list[Job]) -> None:
             return
         for job in own:
             _let_begin(state, job)
+
+
+def _follow_into_a_hold(state: State, own: list[Job]) -> None:
+    """After a restore the log may lack any part's attempt. So a part is stopped only for one that
+    was placed with it, and has been seen to fail. They can then be released together.
+    """
+    failed = (it for it in own if it.latest.held_end_s and it.stop_cause in ("failure", "hang"))
+    held = {it.latest.placed_s: it for it in failed if not state.why_it_may_run(it.id)}
+    for job in filter(_has_begun, own):
+        if away := held.get(job.latest.placed_s):
+            transitions.stop(state, job, "eviction", f"part {parts.label(away)} of its set is held")
 
 
 def _is_ready(job: Job) -> bool:

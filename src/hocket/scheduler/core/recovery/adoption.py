@@ -198,7 +198,7 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     job = move(state, job, "place", f"has attempt {attempt.number} back, which a restore forgot")
     give_orders(state, job, ticket)
     first = found.sightings.get(placement.servers[0])
-    if job.spec.outlives_servers and first and _ran(first.task.exit):
+    if job.spec.outlives_servers and first and presence.has_begun(first.task.exit):
         # Its script begins last, so even a task that has since been lost had started.
         tasks.started(state, *(_task(state, job, number) for number in placement.servers))
     longest = max(found.sightings.values(), key=lambda each: each.task.ran_s or 0.0)
@@ -208,10 +208,6 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
             _note_missing(state, job, number, longest)
     if state.jobs[job.id].is_placed:
         _release_what_is_gone(state, placement)
-
-
-def _ran(end: Exit | None) -> bool:
-    return end is None or end.cause in ("exited", "time_limit")
 
 
 def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:

@@ -255,7 +255,7 @@ def note_progress(
     """Of some tasks of one attempt."""
     rows = [state.row_of(task) for task, _ in reports]
     unstarted = (each for each, row in zip(reports, rows, strict=True) if not row.started)
-    if begun := [task for task, seen in unstarted if _has_begun(seen.exit)]:
+    if begun := [task for task, seen in unstarted if has_begun(seen.exit)]:
         tasks.started(state, *begun)
     for (task, seen), row in zip(reports, rows, strict=True):
         if seen.limit_version > row.limit_version:
@@ -267,7 +267,7 @@ def note_progress(
         tasks.all_gone(state, ends, loss, consumed)
 
 
-def _has_begun(end: Exit | None) -> bool:
+def has_begun(end: Exit | None) -> bool:
     return end is None or bool(end.save) or end.cause in ("exited", "time_limit")
 
 
