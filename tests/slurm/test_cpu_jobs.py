@@ -39,7 +39,7 @@ def test_a_script_s_steps_span_servers_that_a_gang_is_training_on(client, comman
     assert sorted(shell("cat out").split()) == ["0", "1"]
     shown = client.status(job)
     assert (shown.accelerators, shown.servers, shown.cores, shown.memory_gib) == (0, 2, 4, 4.0)
-    assert shell(f"sacct -nXP -j {job} -o AllocTRES").split() == ["cpu=8,node=2"]
+    assert shell(f"sacct -nXP -j {job} -o AllocTRES").split() == ["cpu=8,mem=8G,node=2"]
     assert client.status(training).state == "running"
 
 

@@ -54,6 +54,23 @@ def test_the_table_of_sacct_has_slurms_header_and_columns(lines):
     ]
 
 
+def test_sacct_has_a_jobs_cores_memory_and_eligibility(lines, site):
+    job = replace(JOB, servers=2, cores=3, memory_gib=50, allocated_cores=6, time_limit_s=90)
+    site.all_jobs.return_value = [replace(job, queued_s=DAY_S + 2 * HOUR_S)]
+    asked = "sacct -nP -S 2020-03-02 -o ReqMem,ReqCPUS,CPUTime,TimelimitRaw,Eligible"
+    assert lines(asked) == ["100G|6|12:00:00|2|2020-03-02T02:00:00"]
+    assert lines(f"{asked} --noconvert")[0].startswith("102400M|")
+
+
+def test_duplicates_are_the_evicted_runs_of_the_period(lines, site):
+    runs = [EvictedRun(DAY_S + n * HOUR_S, DAY_S + n * HOUR_S + 60, 8, 1) for n in (1, 2)]
+    site.all_jobs.return_value = [replace(JOB, evicted_runs=tuple(runs))]
+    asked = "sacct -DnP -o State -S 2020-03-02"
+    assert lines(asked) == ["PREEMPTED", "PREEMPTED", "FAILED"]
+    assert lines(f"{asked}T01:30") == ["PREEMPTED", "FAILED"]
+    assert lines(f"{asked} -E now -s PR") == ["PREEMPTED", "PREEMPTED"]
+
+
 def test_only_a_width_that_was_asked_for_cuts_a_cell(lines, site):
     site.all_jobs.return_value = [replace(JOB, job="1767225600001")]
     shown = lines("sacct -n -S 2020-03-02 -o JobID,JobName%4,State%-8")
