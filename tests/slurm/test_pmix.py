@@ -42,13 +42,16 @@ def test_the_tasks_of_each_step_make_one_world(client: Client) -> None:
 
 @needs_mpi
 @pytest.mark.parametrize(
-    ("mishap", "code", "why"),
-    [("abort", 7, "MPI_Finalize"), ("leave", None, "MPI_Finalize"), ("absent", 137, "MPI_Init")],
+    ("mishap", "said"),
+    [
+        ("abort", "task 1: Exited with exit code 7"),
+        ("leave", "task 0: Exited with exit code"),
+        ("absent", "task 1 has ended without MPI_Init"),
+    ],
 )
-def test_no_task_waits_for_one_that_has_gone(client: Client, mishap, code, why) -> None:
-    lines = run(client, f"srun --mpi=pmix -n2 {PROGRAM} {mishap} || echo code $?")
-    assert lines[-1].startswith(f"code {code or ''}")
-    assert any(f"task 1 has ended without {why}" in line for line in lines) or mishap != "absent"
+def test_no_task_waits_for_one_that_has_gone(client: Client, mishap: str, said: str) -> None:
+    lines = run(client, f"srun --mpi=pmix -n2 {PROGRAM} {mishap}", "failed")
+    assert any(said in line for line in lines), lines
 
 
 @needs_mpi

@@ -81,9 +81,8 @@ class Server:
 
 def _new_folder() -> str:
     """Containers see it, and it is removed with the job at the latest. See `shim.tags`."""
-    (of_the_job := Path(os.environ[STEPS_VARIABLE]).parent.with_suffix(".pmix")).mkdir(
-        0o700, exist_ok=True
-    )
+    of_the_job = Path(os.environ[STEPS_VARIABLE]).parent.with_suffix(".pmix")
+    of_the_job.mkdir(0o700, exist_ok=True)
     if of_the_job.lstat().st_uid != os.getuid():
         sys.exit(f"another account has made {of_the_job}")
     return tempfile.mkdtemp(dir=of_the_job)

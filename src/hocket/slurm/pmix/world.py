@@ -3,6 +3,7 @@
 import os
 import secrets
 import threading
+import time
 from collections.abc import Callable, Container, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -24,7 +25,8 @@ from hocket.slurm.pmix.messages import (
 )
 from hocket.slurm.streams import say
 
-STARTS_AT_ONCE = 32
+AT_ONCE = 32
+LAST_EXITS_S = 2.0  # as a job ends, a server's end may be heard of before its tasks'
 
 _COMMAND = "/bin/sh", "-c", f'exec "${PYTHON_VARIABLE}" -EP -m hocket.slurm.pmix.server'
 
@@ -43,6 +45,8 @@ class World:
         self._ranks = [sorted(task.rank for task in own) for own in by_node.values()]
         self._exchange, self._lock = Exchange(self._ranks), threading.Lock()
         self._outboxes = [SimpleQueue[ToServer | None]() for _ in by_node]
+        self._running = [{*own} for own in self._ranks]
+        self._writers = threading.Semaphore(AT_ONCE)  # each has a copy of a whole fence
         self._steps: list[Step] = []
         self._kill, self._is_over = kill, False
 
@@ -71,22 +75,24 @@ class World:
             threading.Thread(target=self._read, args=[node, step, ready], daemon=True).start()
             return ready
 
-        with ThreadPoolExecutor(STARTS_AT_ONCE) as starters:
+        with ThreadPoolExecutor(AT_ONCE) as starters:
             answers = list(starters.map(open_one, range(len(hosts))))
         return {rank: it for ready in answers for rank, it in ready.result().variables.items()}
 
     def note_exit(self, rank: int) -> None:
-        self._outboxes[self._exchange.node_of[rank]].put(Exited(rank))
+        self._running[node := self._exchange.node_of[rank]].discard(rank)
+        self._outboxes[node].put(Exited(rank))
 
     def close(self) -> None:
         self._is_over = True
-        with ThreadPoolExecutor(STARTS_AT_ONCE) as closers:
+        with ThreadPoolExecutor(AT_ONCE) as closers:
             list(closers.map(Step.close, self._steps))
 
     def _write(self, node: int, step: Step) -> None:
         with suppress(StepLost):  # its reader is told too
             for message in iter(self._outboxes[node].get, None):
-                step.write(line_of(message))
+                with self._writers:
+                    step.write(line_of(message))
             step.close_input()
 
     def _read(self, node: int, step: Step, ready: Future[Ready]) -> None:
@@ -107,7 +113,9 @@ class World:
             error = loss
         if not ready.done():
             ready.set_exception(error)
-        elif self._exchange.running[node] and self._exchange.has_joined:
+            return
+        time.sleep(LAST_EXITS_S)
+        if self._running[node] and self._exchange.has_joined:
             self._give_up(str(error))
 
     def _give_up(self, why: str) -> None:
