@@ -18,7 +18,7 @@ from hocket.model.errors import HocketError
 from hocket.model.relays import RelayAddress
 from hocket.site import authenticator
 from hocket.site.cluster_file import load_cluster
-from hocket.site.config import ReplicaAddress, Site, find_site, site_folder
+from hocket.site.config import GUEST_FOLDER, ReplicaAddress, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
 from hocket.site.stays import note_stays
 from hocket.site.unissued import read_unissued, write_unissued
@@ -104,6 +104,11 @@ def issue(
     found = find_site(site)
     if same_disk and role != "replica":
         raise HocketError("--same-disk is only for replicas")
+    if role in ("user", "operator") and (found.folder / GUEST_FOLDER).exists():
+        others = [name for name in names if name != found.person().name]
+        if others:
+            why = "without root, that person's jobs would run under your account"
+            raise HocketError(f"a guest's site cannot have {others[0]}, since {why}")
     if role == "server":
         names = _present_numbers(found, names, or_by_the_file=True)
     identities = _identities(found, role, names)

@@ -30,6 +30,7 @@ from hocket.site.identity import Identity
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
 MACHINE_SITE = Path("/etc/hocket")  # of a replica or a server, as the units in deploy/ have it
+GUEST_FOLDER = "guest"  # only a guest's site has it; see `guest.records`
 SITE_FILES = (
     *("site.toml", "cluster.toml", "person", "revoked.toml", "fencing.toml", "new-store"),
     *("ca.pem", "callers-ca.pem", "store-ca.pem", "browser-ca.pem", "credentials", "authority"),

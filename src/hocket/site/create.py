@@ -58,7 +58,7 @@ def create_site(
         *(Identity("user", name) for name in users),
     ]
     folder.mkdir(parents=True, exist_ok=True)
-    site.site_file.write_text(_format_site(site))
+    site.site_file.write_text(format_site(site))
     try:
         load_site(folder)
     except BadFile:
@@ -105,7 +105,7 @@ def export_site(site: Site, identity: Identity, folder: Path) -> Site:
     return load_site(folder)
 
 
-def _format_site(site: Site) -> str:
+def format_site(site: Site) -> str:
     lines = []
     if site.store_endpoints:
         lines += [f"store_endpoints = {json.dumps(site.store_endpoints)}", ""]

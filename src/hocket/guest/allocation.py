@@ -1,0 +1,129 @@
+"""What a node learns of its allocation, and of its own share of the machine."""
+
+import asyncio
+import os
+import re
+import shutil
+import socket
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+from msgspec import Struct
+
+from hocket.agent.checks import nvidia
+from hocket.guest.landlord import Step
+from hocket.model.errors import HocketError
+from hocket.site.config import ReplicaAddress
+from hocket.site.create import local_replicas
+
+MOST_REPLICAS = 3
+SURVEY_S = 30.0
+FIRST_PORTS = 29_500, *range(26_500, 10_000, -3000)  # of the blocks that agents give to jobs
+
+_LAST_STEP = 0xFFFFFFF0  # higher ones are a batch script, or the shell of `salloc`
+_AMD_DRIVER = Path("/dev/kfd")
+
+
+class Allocation(NamedTuple):
+    name: str
+    node: str  # this one
+    nodes: int = 1
+    is_first: bool = True
+
+
+class Node(Struct, frozen=True):
+    name: str
+    host: str
+    switch: str  # the nearest above it; empty if that is not known
+    accelerators: int
+    model: str  # empty if the machine has no GPU
+    devices: tuple[str, ...]
+    cores: int
+    memory_gib: float
+    replicas: tuple[ReplicaAddress, ...]  # where they could listen here
+
+
+def is_under_srun(variables: Mapping[str, str]) -> bool:
+    """Slurm's own, and not that of a job of Hocket's."""
+    step = variables.get("SLURM_STEP_ID", "")
+    return step.isdecimal() and int(step) < _LAST_STEP and "HOCKET_JOB" not in variables
+
+
+def find_allocation(name: str | None, variables: Mapping[str, str]) -> Allocation:
+    """One that is named has this machine alone."""
+    if name is not None:
+        if not re.fullmatch(r"\w[\w.+-]{0,99}", name, re.ASCII):
+            raise HocketError("--allocation takes up to 100 letters, digits, dots and dashes")
+        return Allocation(name, socket.gethostname().partition(".")[0])
+    if not is_under_srun(variables):
+        raise HocketError("run this as `srun hocket up`, or name this machine's --allocation")
+    if "SLURM_HET_SIZE" in variables:
+        raise HocketError("a heterogeneous job cannot hold a guest; submit each part by itself")
+    return Allocation(
+        Step.of(variables).name,
+        variables["SLURMD_NODENAME"],
+        int(variables["SLURM_STEP_NUM_NODES"]),
+        variables["SLURM_NODEID"] == "0",
+    )
+
+
+def survey(name: str, variables: Mapping[str, str]) -> Node:
+    if _AMD_DRIVER.exists() and variables.get("ROCR_VISIBLE_DEVICES"):
+        raise HocketError("a guest cannot keep jobs to its share of AMD's GPUs, only of NVIDIA's")
+    found = list(asyncio.run(nvidia.survey(SURVEY_S))) if shutil.which(nvidia.PROGRAM) else []
+    lent = lent_gpus(variables, len(found))
+    own = [_gpu_named(each, found) for each in lent] if found else []
+    cores = len(os.sched_getaffinity(0))
+    cores = min(cores, given_cores := int(variables.get("SLURM_CPUS_ON_NODE", cores)))
+    memory_mib = (
+        int(variables.get("SLURM_MEM_PER_NODE", 0))
+        or int(variables.get("SLURM_MEM_PER_CPU", 0)) * given_cores
+        or int(variables.get("SLURM_MEM_PER_GPU", 0)) * len(lent)
+        or psutil.virtual_memory().total >> 20
+    )
+    return Node(
+        name,
+        host := socket.gethostname(),
+        _switch(variables),
+        len(lent),
+        (own or found)[0].model if found else "",
+        tuple(gpu.file for gpu in own),
+        cores,
+        memory_mib / 1024,
+        tuple(local_replicas(MOST_REPLICAS, host)),
+    )
+
+
+def lent_gpus(variables: Mapping[str, str], on_the_machine: int) -> list[str]:
+    """As CUDA names them. Slurm names none if it lends none, though all may be in sight."""
+    if "CUDA_VISIBLE_DEVICES" not in variables and not is_under_srun(variables):
+        return list(map(str, range(on_the_machine)))
+    names = variables.get("CUDA_VISIBLE_DEVICES", "").split(",")
+    return [name for name in names if name not in ("", "-1", "NoDevFiles")]
+
+
+def _gpu_named(name: str, found: list[nvidia.Gpu]) -> nvidia.Gpu:
+    for number, gpu in enumerate(found):
+        if name in (str(number), gpu.uuid):
+            return gpu
+    raise HocketError(f"the allocation has the GPU {name}, which is no whole GPU of nvidia-smi's")
+
+
+def _switch(variables: Mapping[str, str]) -> str:
+    """Slurm gives the way down to the node, such as spine.leaf3.gpu017, or its block."""
+    levels = variables.get("SLURM_TOPOLOGY_ADDR_PATTERN", "").count(".")
+    return variables["SLURM_TOPOLOGY_ADDR"].split(".")[levels - 1] if levels else ""
+
+
+def claim_ports() -> tuple[int, socket.socket]:
+    """The first of a block for jobs, which no other guest here takes while that socket is open."""
+    claim = socket.socket(socket.AF_UNIX)
+    for first in FIRST_PORTS:
+        with suppress(OSError):
+            claim.bind(f"\0hocket-guest-ports-{first}")
+            return first, claim
+    claim.close()
+    raise HocketError(f"{len(FIRST_PORTS)} guests run on this machine already")

@@ -1,0 +1,202 @@
+"""What an allocation's first node does for the site, over and over.
+
+It takes the replicas if nobody has them, makes servers of its allocation's nodes, and fences and
+removes the servers of any allocation that has ended. Several stewards may do so at once, and each
+step can be repeated after a death at any point.
+"""
+
+import math
+import re
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from hocket.client import Client, Unavailable
+from hocket.guest import landlord, replicas
+from hocket.guest.allocation import Allocation, Node
+from hocket.guest.records import Claim, Records, Term
+from hocket.model import api, routes, words
+from hocket.model.errors import HocketError
+from hocket.model.listings import ServerQuery
+from hocket.model.pool import DEFAULT_POOL, Pool
+from hocket.site.authority import issue
+from hocket.site.config import load_site
+from hocket.site.identity import Identity
+from hocket.store.programs import find_or_fetch_programs
+
+EMULATED = "emulated"  # in place of a model of GPU
+GATHER_S = 20.0  # for all nodes to come, before the replicas' are chosen
+ASK_EVERY_S = 5.0  # about an allocation that is not heard
+CALL_S, BUSY_PAUSE_S, CALM_PAUSE_S = 2.0, 0.3, 2.0
+QUIET_S = 15.0  # a shorter wait is not worth a line
+
+
+class Steward:
+    def __init__(
+        self, records: Records, allocation: Allocation, tell: Callable[[str], None]
+    ) -> None:
+        self._records, self._allocation, self._tell = records, allocation, tell
+        self._asked_s: dict[str, float] = {}
+        self._unanswered: dict[str, str] = {}  # why, by allocation
+        self._waits_s: dict[str, float] = {}  # since when each obstacle has stood
+        self._obstacles: set[str] = set()  # of this round
+        self._admitted: set[str] = set()
+
+    def run(self) -> None:
+        find_or_fetch_programs(self._tell)
+        give_up_s = time.monotonic() + GATHER_S
+        while len(self._nodes()) < self._allocation.nodes and time.monotonic() < give_up_s:
+            time.sleep(BUSY_PAUSE_S)
+        while True:
+            self.tend()
+            is_calm = len(self._admitted) == self._allocation.nodes and not self._obstacles
+            time.sleep(CALM_PAUSE_S if is_calm else BUSY_PAUSE_S)
+
+    def tend(self) -> None:
+        self._obstacles, is_served = set(), False
+        with self._trying():
+            if self._records.term().hosts:
+                self._tend_servers()
+                is_served = True
+        if not is_served:
+            with self._trying():
+                self._take_replicas(self._records.term())
+        self._tell_of_waits()
+
+    def _nodes(self) -> list[Node]:
+        return self._records.nodes(self._allocation.name)
+
+    @contextmanager
+    def _trying(self) -> Iterator[None]:
+        try:
+            yield
+        except Unavailable:
+            self._obstacles.add(f"no replica serves; see the logs in {self._records.folder}")
+        except (HocketError, OSError) as error:
+            self._obstacles.add(str(error))
+
+    def _tell_of_waits(self) -> None:
+        now_s = time.monotonic()
+        self._waits_s = {why: self._waits_s.get(why, now_s) for why in self._obstacles}
+        for why, since_s in self._waits_s.items():
+            if now_s - since_s > QUIET_S:
+                self._tell(f"Waiting, because {why}.")
+                self._waits_s[why] = math.inf
+
+    def _has_ended(self, allocation: str) -> bool:
+        records, own = self._records, self._allocation.name
+        if allocation == own or records.has_ended(allocation):
+            return allocation != own
+        if time.monotonic() - self._asked_s.get(allocation, -math.inf) >= ASK_EVERY_S:
+            self._unanswered.pop(allocation, None)
+            try:
+                if landlord.has_ended(records.landlord(), allocation, own):
+                    records.note_ended(allocation)
+                    self._tell(f"The allocation {allocation} has ended.")
+                    return True
+            except HocketError as error:
+                self._unanswered[allocation] = str(error)
+            self._asked_s[allocation] = time.monotonic()
+        self._obstacles.add(self._unanswered.get(allocation, f"{allocation} has not ended"))
+        return False
+
+    def _take_replicas(self, term: Term) -> None:
+        records, own = self._records, self._allocation.name
+        if not term.number or self._has_ended(term.allocation):
+            records.claim_term(term.number + 1, own)
+        if (term := records.term()).allocation != own or term.hosts:
+            return
+        nodes = self._nodes()
+        if records.is_made():
+            hosts = replicas.move_replicas(records, nodes)
+        else:
+            hosts = replicas.make_site(records, nodes, pool_for(nodes[0], []))
+        records.begin_term(term.number, hosts)
+        self._tell(f"The scheduler starts on {words.listing(list(dict.fromkeys(hosts)))}.")
+
+    def _tend_servers(self) -> None:
+        with Client.for_site(self._records.site_folder, replicas.STEWARD.name, CALL_S) as client:
+            self._drop_ended(client, client.servers(ServerQuery(out=True)))
+            if len(self._admitted) < self._allocation.nodes:
+                self._admit_all(client)
+
+    def _drop_ended(self, client: Client, servers: list[api.ServerView]) -> None:
+        """All of an allocation are fenced at once, and by number, since a name is used again."""
+        gone: dict[str, list[api.ServerView]] = {}
+        for server in servers:
+            is_unheard = server.replica is None and server.state != "removed"
+            if is_unheard and (claim := self._records.claim_of(server.server)):
+                gone.setdefault(claim.allocation, []).append(server)
+        gone.pop(self._allocation.name, None)
+        for allocation in filter(self._has_ended, gone):
+            with self._trying():
+                numbers = [str(it.server) for it in gone[allocation] if it.state != "fenced"]
+                for first in range(0, len(numbers), api.MOST_FENCED):
+                    some = tuple(numbers[first : first + api.MOST_FENCED])
+                    client.call(routes.FENCE_ALL, api.Fences(f"{allocation} has ended", some))
+                for server in gone[allocation]:
+                    with self._trying():
+                        client.call(routes.REMOVE_SERVER, api.Input(), server=server.server)
+
+    def _admit_all(self, client: Client) -> None:
+        records, own, before = self._records, self._allocation.name, len(self._admitted)
+        servers = client.servers()
+        present = {it.name: it for it in servers if it.state != "removed"}
+        claims = {it.server: claim for it in servers if (claim := records.claim_of(it.server))}
+        for node in (node for node in self._nodes() if node.name not in self._admitted):
+            server = present.get(node.name) or self._add(client, node, present, claims)
+            claim = records.claim_server(server.server, Claim(own, node, server.rack))
+            present[node.name], claims[server.server] = server, claim
+            if claim.allocation != own:
+                self._obstacles.add(f"{node.name} is still a server of {claim.allocation}")
+                continue
+            if records.server_of(own, node.name) != server.server:
+                issue(load_site(records.site_folder), [Identity.server(server.server)])
+                records.put_server(own, node.name, server.server)
+            self._admitted.add(node.name)
+        if len(self._admitted) > before:
+            replicas.admit_owner(records)
+
+    def _add(
+        self,
+        client: Client,
+        node: Node,
+        present: dict[str, api.ServerView],
+        claims: dict[int, Claim],
+    ) -> api.ServerView:
+        """A pool offers what the least of its servers has, so no job outgrows an allocation."""
+        pool = pool_for(node, list(client.pools()))
+        mates = [
+            claims[it.server].node
+            for it in present.values()
+            if it.pool == pool.name and it.server in claims
+        ]
+        settings = api.PoolSettings(
+            pool.accelerators_per_server,
+            accelerator=pool.accelerator,
+            cores_per_server=min(it.cores for it in (node, *mates)),
+            memory_gib=min(it.memory_gib for it in (node, *mates)),
+        )
+        client.call(routes.SET_POOL, settings, pool=pool.name)
+        racks = {claim.node.switch: claim.rack for claim in claims.values()}
+        rack = racks.get(node.switch, max(racks.values(), default=-1) + 1)
+        self._tell(
+            client.call(routes.ADD_SERVER, api.NewServer(node.name, rack, pool=pool.name)).message
+        )
+        newest = client.servers(ServerQuery(first=max(claims, default=0)))
+        return next(it for it in reversed(newest) if it.name == node.name)
+
+
+def pool_for(node: Node, pools: list[Pool]) -> Pool:
+    """That of its kind, or a new one. A site that is begun on machines with no GPU emulates one."""
+    width, model = node.accelerators, node.model or EMULATED
+    if not (width or node.model) and (not pools or pools[0].accelerator == EMULATED):
+        width = 1
+    kind = width, model * bool(width)
+    if same := [it for it in pools if (it.accelerators_per_server, it.accelerator) == kind]:
+        return same[0]
+    name = "-".join(re.findall(r"[a-z\d]+", f"{model.lower()} x{width}")) if width else "cpu"
+    pool = Pool(name, width, replicas.SERVER_GBPS, kind[1], node.cores, node.memory_gib)
+    return pool if pools else replace(pool, name=DEFAULT_POOL)
