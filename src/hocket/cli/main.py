@@ -68,7 +68,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "doctor": ["doctor"],
         "checks": ["check-nvidia"],
     },
-    "Try it on one machine": {"lab": ["demo", "up", "down"]},
+    "Try it": {"lab": ["demo", "up", "down"], "trial": ["trial"]},
     "Simulate": {
         "import_log": ["import"],
         "simulate": ["workload", "faults", "simulate", "compare", "score"],

@@ -126,8 +126,7 @@ class Steward:
         """All of an allocation are fenced at once, and by number, since a name is used again."""
         gone: dict[str, list[api.ServerView]] = {}
         for server in servers:
-            is_unheard = server.replica is None and server.state != "removed"
-            if is_unheard and (claim := self._records.claim_of(server.server)):
+            if server.replica is None and (claim := self._records.claim_of(server.server)):
                 gone.setdefault(claim.allocation, []).append(server)
         gone.pop(self._allocation.name, None)
         for allocation in filter(self._has_ended, gone):
@@ -143,7 +142,7 @@ class Steward:
     def _admit_all(self, client: Client) -> None:
         records, own, before = self._records, self._allocation.name, len(self._admitted)
         servers = client.servers()
-        present = {it.name: it for it in servers if it.state != "removed"}
+        present = {it.name: it for it in servers}
         claims = {it.server: claim for it in servers if (claim := records.claim_of(it.server))}
         for node in (node for node in self._nodes() if node.name not in self._admitted):
             server = present.get(node.name) or self._add(client, node, present, claims)
