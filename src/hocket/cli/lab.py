@@ -12,13 +12,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import click
 
+from hocket.cli import guest
 from hocket.cli.agent import Epilog, Prolog, hook_words
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import note, print_table
 from hocket.cli.signatures import Option
 from hocket.model.cluster import Routing
 from hocket.model.planning import Policy
-from hocket.site.config import site_folder
+from hocket.site.config import GUEST_FOLDER, site_folder
 
 if TYPE_CHECKING:
     from hocket.lab.lab import Lab
@@ -64,11 +65,24 @@ def up(
     epilog: Epilog = "",
     loopback: Loopback = False,
     detach: Annotated[bool, Option("--detach", "-d", help="Return once it is up.")] = False,
+    only_lab: Annotated[bool, Option("--lab", help="Start a lab even under srun.")] = False,
+    landlord: guest.Landlord = None,
+    allocation: guest.AllocationName = None,
 ) -> None:
-    """Start a lab: a store, three replicas, and emulated servers on a rate-limited network.
+    """Start a lab on this machine or, under Slurm's `srun`, a site on the allocation's nodes.
 
-    It needs no root. Ctrl-C or `hocket down` ends it and deletes its files.
+    Neither needs root. A lab has three replicas, and emulated servers on a rate-limited network.
+    Ctrl-C or `hocket down` ends it and deletes its files.
+
+    Under `srun` Hocket is a guest. It makes a site in the site folder, which all nodes must share,
+    or joins the one there. The queue outlasts the allocation. A lab's option gives a lab instead.
     """
+    hooks = {"prolog": prolog, "epilog": epilog}
+    options = [f"--{hook}={shlex.join(hook_words(it, hook))}" for hook, it in hooks.items() if it]
+    if guest.is_meant():
+        guest.up(site_folder(site), allocation, landlord, options)
+        return
+
     from hocket.lab.lab import Lab, lab_cluster
     from hocket.lab.power import enable_fencing
     from hocket.site.cluster_file import load_cluster
@@ -92,8 +106,6 @@ def up(
             cores=cores or 0,
             core_link_gbps=core_link_mbps and core_link_mbps / 1000,
         )
-    hooks = {"prolog": prolog, "epilog": epilog}
-    options = [f"--{hook}={shlex.join(hook_words(it, hook))}" for hook, it in hooks.items() if it]
     find_or_fetch_programs(note)
     let_go = _fork() if detach else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -114,11 +126,14 @@ def up(
 
 
 def down(site: SiteFolder = None) -> None:
-    """End the lab and every job in it, and delete its own files."""
+    """End the lab and every job in it, and delete its own files. A guest's queue stays."""
     from hocket.lab.teardown import take_down
 
     folder = site_folder(site)
-    note("The lab is down." if take_down(folder) else f"No lab is in {folder}.")
+    if (folder / GUEST_FOLDER).is_dir():
+        guest.down(folder)
+    else:
+        note("The lab is down." if take_down(folder) else f"No lab is in {folder}.")
 
 
 def demo(

@@ -10,7 +10,7 @@ import sys
 import sysconfig
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -37,7 +37,12 @@ _HOCKET = sys.executable, "-P", "-m", "hocket"
 _ENDING_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 
 
-def keep(records: Records, allocation: Allocation, tell: Callable[[str], None]) -> None:
+def keep(
+    records: Records,
+    allocation: Allocation,
+    agent_options: Sequence[str],
+    tell: Callable[[str], None],
+) -> None:
     """Returns on a signal, or once the allocation is told to leave."""
     signals: list[int] = []
     for number in _ENDING_SIGNALS:
@@ -47,7 +52,7 @@ def keep(records: Records, allocation: Allocation, tell: Callable[[str], None]) 
     node, stewarding = survey(allocation.node, os.environ), Future[None]()
     tell(f"{node.name} brings {_share(node)} to the site in {records.site_folder}.")
     with ExitStack() as stack:
-        keeper = Keeper(records, allocation.name, node, tell, stack)
+        keeper = Keeper(records, allocation.name, node, agent_options, tell, stack)
         records.put_node(allocation.name, node)
         if allocation.is_first:
             work = Steward(records, allocation, tell).run
@@ -68,14 +73,21 @@ class Keeper:
         records: Records,
         allocation: str,
         node: Node,
+        agent_options: Sequence[str],
         tell: Callable[[str], None],
         stack: ExitStack,
     ) -> None:
         self._records, self._allocation, self._node, self._tell = records, allocation, node, tell
-        self._first_port, claim = claim_ports()
+        first_port, claim = claim_ports()
         stack.enter_context(claim)
         self._runtime = Path(tempfile.mkdtemp(prefix="hocket-guest.", dir="/dev/shm"))
         stack.callback(self._clear_memory)
+        numbers = ",".join(file.removeprefix("nvidia") for file in node.devices)
+        self._agent_options = (
+            *("--single-user", "--no-cgroups", f"--runtime={self._runtime}"),
+            *(f"--first-port={first_port}", f"--devices={numbers and f'/dev/nvidia[{numbers}]'}"),
+            *agent_options,
+        )
         (commands := self._runtime / "bin").mkdir()
         for name, target in command_links().items():
             (commands / name).symlink_to(target)
@@ -102,13 +114,8 @@ class Keeper:
             self._server = records.server_of(self._allocation, self._node.name)
         if self._server is None:
             return self._tell_if_alone()
-        numbers = ",".join(file.removeprefix("nvidia") for file in self._node.devices)
-        return self._run(
-            records.server_folder(self._server),
-            *("agent", f"--server={self._server}", "--single-user", "--no-cgroups"),
-            *(f"--runtime={self._runtime}", f"--first-port={self._first_port}"),
-            f"--devices={numbers and f'/dev/nvidia[{numbers}]'}",
-        )
+        folder = records.server_folder(self._server)
+        return self._run(folder, "agent", f"--server={self._server}", *self._agent_options)
 
     def wind_up(self) -> None:
         """A shim takes SIGTERM for a shutdown: it warns its job, and believes no exit after it."""

@@ -139,7 +139,7 @@ def check_image(state: State, spec: JobSpec) -> None:
     if not spec.needs_runtime:
         return
     if not state.counters.of_pool[state.ledger.cluster.pool(spec.pool).name].with_runtime:
-        advice = "an operator names one in site.toml, as `container_runtime`"
+        advice = "an operator names one in site.toml, as `container_runtime`, and agents need root"
         raise Refused("impossible", f"no server of its pool has a container runtime; {advice}")
 
 

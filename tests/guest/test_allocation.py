@@ -1,0 +1,125 @@
+"""A guest keeps to what it was lent, and its folder to its owner."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.checks import nvidia
+from hocket.cli.main import run
+from hocket.guest import allocation, replicas
+from hocket.guest.records import Claim, Records
+from hocket.guest.steward import pool_for
+from hocket.model.errors import HocketError
+from hocket.site.config import load_site
+
+STEP = {"SLURM_STEP_ID": "0", "SLURM_CPUS_ON_NODE": "1", "SLURM_MEM_PER_CPU": "2048"}
+
+
+@pytest.fixture
+def four_gpus(monkeypatch):
+    """Their device files are not in the order of their buses."""
+
+    async def survey(_):
+        return {nvidia.Gpu(f"GPU-{n}", f"bus{n}", f"nvidia{3 - n}", "H100"): "" for n in range(4)}
+
+    monkeypatch.setattr(nvidia, "survey", survey)
+    monkeypatch.setattr(nvidia, "PROGRAM", "sh")
+
+
+@pytest.fixture
+def node(four_gpus):
+    return allocation.survey("n1", STEP | {"CUDA_VISIBLE_DEVICES": "0,1"})
+
+
+@pytest.mark.usefixtures("four_gpus")
+@pytest.mark.parametrize(
+    ("variables", "devices"),
+    [
+        (STEP | {"CUDA_VISIBLE_DEVICES": "2,3"}, ("nvidia1", "nvidia0")),
+        (STEP | {"CUDA_VISIBLE_DEVICES": "GPU-1"}, ("nvidia2",)),
+        (STEP, ()),
+        ({}, ("nvidia3", "nvidia2", "nvidia1", "nvidia0")),
+    ],
+)
+def test_it_takes_only_the_gpus_that_it_was_lent(variables, devices):
+    node = allocation.survey("n1", variables)
+    assert (node.devices, pool_for(node, []).accelerators_per_server) == (devices, len(devices))
+
+
+@pytest.mark.usefixtures("four_gpus")
+def test_a_slice_of_a_gpu_is_refused():
+    with pytest.raises(HocketError, match="no whole GPU"):
+        allocation.survey("n1", STEP | {"CUDA_VISIBLE_DEVICES": "MIG-7"})
+
+
+@pytest.mark.parametrize(
+    ("address", "pattern", "switch"),
+    [("top.a.n1.site", "switch.switch.node", "a"), ("b.n1", "block.node", "b"), ("n1", "node", "")],
+)
+def test_its_rack_cores_and_memory_are_slurms(four_gpus, address, pattern, switch):
+    topology = {"SLURM_TOPOLOGY_ADDR": address, "SLURM_TOPOLOGY_ADDR_PATTERN": pattern}
+    node = allocation.survey("n1", STEP | topology)
+    assert (node.switch, node.cores, node.memory_gib) == (switch, 1, 2)
+
+
+def test_each_kind_of_node_has_a_pool(node):
+    first, bare = pool_for(node, []), replace(node, accelerators=0, model="")
+    assert pool_for(replace(node, cores=64), [first]) == first
+    assert pool_for(replace(node, accelerators=4), [first]).name == "h100-x4"
+    assert pool_for(bare, [first]).name == "cpu"
+    assert pool_for(bare, [emulated := pool_for(bare, [])]) == emulated
+    assert (emulated.accelerators_per_server, emulated.accelerator) == (1, "emulated")
+
+
+@pytest.mark.parametrize("more", [{"HOCKET_JOB": "1"}, {"SLURM_STEP_ID": "4294967290"}])
+def test_hockets_own_srun_and_sallocs_shell_make_no_guest(more):
+    assert allocation.is_under_srun(STEP)
+    assert not allocation.is_under_srun(STEP | more)
+
+
+def test_the_folder_is_made_private_and_another_site_is_left_alone(tmp_path):
+    (folder := tmp_path / "site").mkdir()
+    folder.chmod(0o777)
+    Records(folder).open()
+    assert folder.stat().st_mode & 0o777 == 0o700
+    with pytest.raises(HocketError, match="new or empty folder"):
+        Records(tmp_path).open()
+
+
+def test_the_first_claim_holds(tmp_path, node):
+    records = Records(tmp_path)
+    for name in "ab":
+        records.claim_term(1, name)
+        assert records.claim_server(0, Claim(name, node, 0)).allocation == "a"
+    assert records.term().allocation == "a"
+
+
+def test_a_site_admits_its_owner_only_once_it_is_kept_and_moves_with_its_settings(tmp_path, node):
+    records, nodes = Records(tmp_path), [replace(node, name=name) for name in "abcd"]
+    for _ in range(2):
+        assert replicas.make_site(records, nodes, pool_for(node, [])) == [*"abc"]
+        with pytest.raises(HocketError, match="no credentials"):
+            load_site(tmp_path).person()
+    replicas.admit_owner(records)
+    assert records.is_made()
+    site_file = tmp_path / "site.toml"
+    site_file.write_text(f'finished_job_command = ["tell"]\n{site_file.read_text()}')
+    assert replicas.move_replicas(records, [other := allocation.survey("e", STEP)]) == [*"eee"]
+    site = load_site(tmp_path)
+    assert (site.replicas, site.finished_job_command) == (other.replicas, ("tell",))
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"),
+    [
+        ("up --allocation a", "needs a --landlord"),
+        ("up --allocation ../a --landlord true", "--allocation takes"),
+        ("up --allocation a --landlord '", "cannot read"),
+        ("up --landlord true", "srun hocket up"),
+        ("up --landlord true --racks 2", "--racks is for a lab"),
+    ],
+)
+def test_a_mistake_makes_nothing(tmp_path, capfd, monkeypatch, line, complaint):
+    monkeypatch.delenv("SLURM_STEP_ID", raising=False)
+    assert run([*line.split(), f"--site={tmp_path / 'site'}"]) == 1
+    assert complaint in capfd.readouterr().err
+    assert not (tmp_path / "site").exists()

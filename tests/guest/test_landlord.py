@@ -1,0 +1,93 @@
+"""Only a whole answer is the landlord's word."""
+
+import pytest
+
+from hocket.guest.landlord import Step, has_ended, slurm_has_ended
+from hocket.model.errors import HocketError
+
+OWN, ASKED = Step("here", "9", "0", 0), Step("here", "5", "1", 0)
+OWN_ROW = "9 RUNNING 0 9\n"
+
+
+@pytest.fixture
+def squeue(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+
+    def answer(jobs, steps="", code=0):
+        (tmp_path / "squeue").write_text(
+            f'#!/bin/sh\n[ -z "$SQUEUE_PARTITION" ] || exit 9\n'
+            f"case $* in *--steps*) printf '{steps}';; *) printf '{jobs}';; esac\nexit {code}\n"
+        )
+        (tmp_path / "squeue").chmod(0o700)
+
+    return answer
+
+
+@pytest.mark.parametrize(
+    ("row", "steps", "is_over"),
+    [
+        ("", "", True),
+        ("5 CANCELLED 0 5", "", True),
+        ("5 TIMEOUT 0 5", "", True),
+        ("5 PENDING 1 5", "", True),
+        ("5 RUNNING 1 5", "9.0\n5.1", True),
+        ("5 RUNNING 0 5", "9.0\n5.batch\n5.10", True),
+        ("5 RUNNING 0 5", "9.0\n5.1", False),
+        ("5 RUNNING 0 4_7", "9.0\n4_7.1", False),
+        ("5 COMPLETING 0 5", "9.0", False),
+        ("5 COMPLETING 1 5", "9.0", False),
+        ("5 SUSPENDED 0 5", "9.0", False),
+        ("5 A_LATER_STATE 0 5", "9.0", False),
+    ],
+)
+def test_slurms_word(squeue, monkeypatch, row, steps, is_over):
+    monkeypatch.setenv("SQUEUE_PARTITION", "another")
+    squeue(OWN_ROW + row, steps)
+    assert slurm_has_ended(ASKED, OWN) is is_over
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        ("",),
+        (OWN_ROW, "", 1),
+        ("8 RUNNING 0 8",),
+        (OWN_ROW + "5 RUNN",),
+        (OWN_ROW + "5 RUNNING 0 5", ""),
+    ],
+)
+def test_a_failed_or_partial_list_is_no_word(squeue, answer):
+    squeue(*answer)
+    with pytest.raises(HocketError):
+        slurm_has_ended(ASKED, OWN)
+
+
+def test_one_cluster_has_no_word_on_another(squeue):
+    squeue(OWN_ROW)
+    with pytest.raises(HocketError, match="cluster there"):
+        slurm_has_ended(ASKED._replace(cluster="there"), OWN)
+
+
+def test_hockets_own_squeue_is_not_asked(squeue, tmp_path):
+    squeue(OWN_ROW)
+    (tmp_path / "squeue").rename(tmp_path / "hocket")
+    (tmp_path / "squeue").symlink_to("hocket")
+    with pytest.raises(HocketError, match="not on the PATH"):
+        slurm_has_ended(ASKED, OWN)
+
+
+@pytest.mark.parametrize("step", [ASKED, Step("a-1.2", "77", "3", 12)])
+def test_a_step_is_known_by_its_name(step):
+    assert Step.named(step.name) == step
+
+
+def test_any_command_can_be_the_landlord():
+    command = ["sh", "-c", '[ "$0 $HOCKET_ALLOCATION" = "a me" ] && echo ended || echo running']
+    assert has_ended(command, "a", "me")
+    assert not has_ended(command, "b", "me")
+
+
+@pytest.mark.parametrize("script", ["", "echo ended; exit 1", "echo not ended", "if", "kill -9 $$"])
+def test_a_broken_command_gives_no_word(script):
+    with pytest.raises(HocketError, match="not known whether a has ended"):
+        has_ended(["sh", "-c", script], "a", "me")
