@@ -23,7 +23,7 @@ INCOMPLETE = 3  # as for `hocket doctor`
 def trial(
     report: Annotated[Path, Option(help="Where the report goes.")] = Path("hocket-trial.md"),
     pool: Annotated[str | None, Option(help="By default the first with accelerators.")] = None,
-    seconds: Annotated[float, Option(min=1, max=600, help="Of each of 12 rounds.")] = 5,
+    seconds: Annotated[float, Option(min=1, max=600, help="Of each of 12 rounds.")] = 10,
     wait: Annotated[float, Option(min=0, help="Seconds to wait for the site to be up.")] = 3600,
     site: SiteFolder = None,
 ) -> None:

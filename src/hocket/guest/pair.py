@@ -1,6 +1,7 @@
 """The trial's measurements: one job alone, a pair that ignores racks, and one that Hocket places.
 
 The same two jobs run untimed and timed by turns, so that both meet the same other traffic.
+Their loops differ a little, or untimed they would keep the turns that they were last given.
 """
 
 import json
@@ -23,6 +24,7 @@ from hocket.model.spec import JobSpec, to_spec
 SCRIPT = Path(trial.__file__).with_name("pair.py")
 ALONE, UNTIMED, TIMED, PLACED = "alone", "scattered", "scattered, timed", "placed and timed"
 ROUNDS, MOST_SERVERS = 3, 16
+SPREAD = 0.025  # one job's loop is shorter by this share, and the other's longer
 WARM_LOOPS, SETTLING_LOOPS, LEAST_LOOPS = 3, 6, 5
 PATIENCE_S, POLL_S = 300.0, 0.5  # for a job to start, or to make a few loops
 _PREFIX = "trial: "
@@ -106,19 +108,26 @@ class Pair:
             yield (alone := Arm(ALONE, self._racks([job]), rounds))
         if not second:
             return
-        words = [backend, str(alone.loops[0].mib), str(alone.loops[0].compute_ms)]
-        shape = {"process_per": per, "declared": alone.profile, "pattern": "ring"}
+
+        def like(name: str, on: Sequence[api.ServerView], sign: int) -> JobSpec:
+            sizes, profile = alone.loops[0], alone.profile
+            loop_ms = profile.iteration_ms * (1 + sign * SPREAD)
+            own = Profile(loop_ms, profile.burst_ms / loop_ms, profile.gbps)
+            words = [backend, str(sizes.mib), str(loop_ms - profile.burst_ms)]
+            shape = {"process_per": per, "declared": own, "pattern": "ring"}
+            return self._spec(name, words, on, len(first), **shape)
+
         self._tell("Running two such jobs on every other server, untimed and timed by turns.")
         with ExitStack() as stack:
-            specs = (self._spec(UNTIMED, words, on, len(on), **shape) for on in (first, second))
+            specs = like(UNTIMED, first, -1), like(UNTIMED, second, 1)
             jobs = [stack.enter_context(self._running(spec)) for spec in specs]
             both = [self._switched(jobs, on) for _ in range(ROUNDS) for on in (False, True)]
             yield Arm(UNTIMED, self._racks(jobs), both[::2])
             yield Arm(TIMED, self._racks(jobs), both[1::2])
         self._tell("Running them where Hocket places them.")
         with ExitStack() as stack:
-            spec = self._spec(PLACED, words, servers, len(first), **shape)
-            jobs = [stack.enter_context(self._running(spec)) for _ in range(2)]
+            specs = like(PLACED, servers, -1), like(PLACED, servers, 1)
+            jobs = [stack.enter_context(self._running(spec)) for spec in specs]
             rounds = [self._round(jobs, SETTLING_LOOPS * (not n)) for n in range(ROUNDS)]
             yield Arm(PLACED, self._racks(jobs), rounds)
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from statistics import fmean
 
 from hocket import __version__
-from hocket.guest.pair import ALONE, PLACED, ROUNDS, TIMED, UNTIMED, Arm
+from hocket.guest.pair import ALONE, PLACED, ROUNDS, SPREAD, TIMED, UNTIMED, Arm
 from hocket.model import dates, words
 
 LEAST_DIFFERENCE = 0.02
@@ -57,8 +57,9 @@ def _measurements(arms: list[Arm]) -> Iterator[str]:
     first = arms[0].loops[0]
     yield (
         f"Each job sleeps for {first.compute_ms:.0f} ms, and then all-reduces {first.mib:,g} MiB. "
-        f"Alone, that sent {words.rate(round(arms[0].profile.gbps, 3))}. Two such jobs are the "
-        "best case for timing, so a real mix gains less. Loops include their holds."
+        f"Alone, that sent {words.rate(round(arms[0].profile.gbps, 3))}. A pair's loops differ by "
+        f"{2 * SPREAD:.0%}. Jobs so alike are the best case for timing, so a real mix gains less. "
+        "Loops include their holds."
     )
     yield "\n".join(
         [
