@@ -32,6 +32,7 @@ from hocket.agent.core.events import (
     Leave,
     RunEpilog,
     Survivor,
+    TaskAtLimit,
     TaskId,
     TaskInstruction,
     TaskLasted,
@@ -479,6 +480,8 @@ class Agent:
         if isinstance(event, TaskStarted) and self._ramp_up_s:
             loop = asyncio.get_running_loop()
             loop.call_later(self._ramp_up_s, self._handle, TaskLasted(event.task))
+        if isinstance(event, TaskAtLimit) and self._connection:
+            self._connection.send(Ping(time.monotonic(), self._clock_error.estimate_ms))
         for instruction in self.state.handle(event):
             match instruction:
                 case Audit():

@@ -38,6 +38,16 @@ def test_a_server_that_died_before_the_time_limit_is_the_cause(site, prove, died
     assert (site.state_of(job), site.state.jobs[job].restarts_used) == (state, 0)
 
 
+def test_so_is_one_that_no_peer_ever_saw_and_that_was_found_silent_just_before_it(site):
+    job = site.run(JobSpec(("train",), 16, time_limit_s=8, restarts=1), 0, 1)
+    site.wait(7)
+    site.do(commands.Detached(0, (1,)))
+    site.wait(2)
+    site.report(0, job, Exit("time_limit", 143, failed_s=8))
+    site.fence(1)
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
+
+
 @pytest.mark.parametrize("prove", [fence, reboot])
 def test_dead_time_is_not_taken_off_the_limit(site, prove):
     job = site.run(replace(SAVING, time_limit_s=10 * HOUR_S), 0)

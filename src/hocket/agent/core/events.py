@@ -92,6 +92,12 @@ class TaskHeld(Struct, frozen=True):
     task: TaskId
 
 
+class TaskAtLimit(Struct, frozen=True):
+    """Its shim must know at once whether the scheduler is still heard. See `shim.ending`."""
+
+    task: TaskId
+
+
 class TaskAnswered(Struct, frozen=True):
     """It has prepared for a proposed stop, or declined it. It may decline after it has prepared."""
 
@@ -165,7 +171,8 @@ class HookEnded(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked | HookEnded
-StopEvent = TaskAnswered | TaskObjects | TaskWarns | TaskTimes | TaskHeld | TaskTookLimit
+LimitEvent = TaskTookLimit | TaskAtLimit
+StopEvent = TaskAnswered | TaskObjects | TaskWarns | TaskTimes | TaskHeld | LimitEvent
 TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 

@@ -296,6 +296,8 @@ class ProcessRunner:
 
     def note_contact(self, since_s: float, until_s: float) -> None:
         self._host.table.note_contact(since_s, until_s)
+        for task in self._tasks.values():
+            task.stops.note_contact(until_s)
 
     async def _survivor(self, name: TaskId, found: FoundTask) -> Survivor:
         task, note = self._tasks[name], self.stall_note(name)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
@@ -9,6 +10,7 @@ from typing import NoReturn
 from hocket.agent.core.events import (
     Event,
     TaskAnswered,
+    TaskAtLimit,
     TaskHeld,
     TaskId,
     TaskObjects,
@@ -31,11 +33,17 @@ class StopLink:
         self._wanted: Json = {}  # what this agent has ordered, of a `stop_orders.Wanted`
         self._is_due = asyncio.Event()
         self.is_saving = False
+        self._at_limit_s = math.inf  # since when the shim has waited for word of the scheduler
 
     def exchange(self, **wanted: object) -> None:
         """Has these orders sent soon, and the shim's report fetched."""
         self._wanted |= wanted
         self._is_due.set()
+
+    def note_contact(self, pinged_s: float) -> None:
+        """Orders that were given before that ping have come before its answer."""
+        if pinged_s >= self._at_limit_s and "has_heard" not in self._wanted:
+            self.exchange(has_heard=True)
 
     async def run(
         self,
@@ -70,6 +78,9 @@ class StopLink:
                 tell(times)
             if report.warning is not None and report.warning != last.warning:
                 tell(TaskWarns(name, report.warning))
+            if report.is_at_limit and not last.is_at_limit:
+                self._at_limit_s = time.monotonic()
+                tell(TaskAtLimit(name))
             last, self.is_saving = report, report.is_saving
             if report.objection is not None:
                 tell(TaskObjects(name, report.objection))

@@ -23,6 +23,7 @@ class Wanted(NamedTuple):
     trainer: str = ""  # the job's `--trainer`
     stop: int = 0  # the number of the stop that is proposed, if any
     serial: int = 0  # the monotonic clock, since requests may overtake each other
+    has_heard: bool = False  # from the scheduler, since the shim said that it `is_at_limit`
 
 
 class Report(NamedTuple):
@@ -36,6 +37,7 @@ class Report(NamedTuple):
     expected_run_s: float = 0.0  # by the steps that its trainer says are left; 0: it has not said
     saved_run_s: float = 0.0  # how much of a borrower's run is in a checkpoint, if it has said
     limit_version: int | None = None  # of its time limit; none: a shim of release 0.3 does not say
+    is_at_limit: bool = False  # and needs to know that it has missed no extension
 
 
 class StopOrders:

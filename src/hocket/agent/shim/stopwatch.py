@@ -51,8 +51,9 @@ def boot_s() -> float:
 
 
 def began_s(shim_pid: int) -> float | None:
+    """The kernel says only in which tick. The job gets the benefit of that doubt."""
     process = read_process(shim_pid)
-    return process.started / os.sysconf("SC_CLK_TCK") if process else None
+    return min((process.started + 1) / os.sysconf("SC_CLK_TCK"), boot_s()) if process else None
 
 
 class Stopwatch:

@@ -17,13 +17,19 @@ class TimeLimit:
         self._variables = orders["environment"] if orders["batch"] else {}
         self._began_s = time.monotonic()
         self._has_given_notice = False
+        self.may_differ = self.version > 1  # another server of the job may have a later one
 
     def begin(self) -> None:
         self._began_s = time.monotonic()
         self._export()
 
     def change(self, version: int, limit_s: float | None) -> None:
-        if version > self.version and not self.is_reached():
+        if version <= self.version:
+            return
+        self.may_differ |= self.is_reached() or (limit_s or _FOREVER_S) < (
+            self.limit_s or _FOREVER_S
+        )
+        if not self.is_reached():
             self.version, self.limit_s = version, limit_s
             self._export()
 

@@ -3,6 +3,8 @@
 The servers form a ring by node rank, which any cut between them crosses. Each shim probes its two
 neighbours once a second. It records the gaps in their kernels' answers, when their shims were last
 there, and whether it stood still itself. It judges nothing.
+
+A task that ends also asks here whether the servers that do not answer it can be reached at all.
 """
 
 import math
@@ -27,6 +29,7 @@ from hocket.agent.timeouts import (
 
 MOST_KEPT = 8  # of each kind, to fit a `model.messages.Exit`
 ROUNDS_OF_A_GAP = 3  # unanswered in a row. All but the first try several paths
+_MOST_SOUGHT = 64  # beside the neighbours; each takes several sockets
 _LEAST_PAUSE_S = 4 * PROBE_PEERS_EVERY_S
 
 
@@ -74,6 +77,7 @@ class Witness:
         self._work_ended_s, self._last_probe_s = 0.0, math.inf
         self._is_watching = False
         self._pause_s: tuple[float, float] | None = None
+        self._sought: set[int] = set()
 
     def begin(self) -> None:
         self._is_watching = bool(self._orders["peers"]) and in_thread(self._watch)
@@ -83,6 +87,20 @@ class Witness:
         self._work_ended_s = time.monotonic()
         self._hurry.set()
 
+    def are_out_of_reach(self, servers: int) -> bool:
+        """Whether no kernel of this set of `roll` answers. They are probed from the first call on.
+
+        A shim that has never reached any other may be behind a firewall, and so knows nothing.
+        """
+        if servers.bit_count() > _MOST_SOUGHT:
+            return False
+        with self._lock:
+            self._sought = {rank for rank in range(servers.bit_length()) if servers >> rank & 1}
+            known = self._neighbours
+            return any(it.open_s for it in known.values()) and all(
+                rank in known and known[rank].missed >= ROUNDS_OF_A_GAP for rank in self._sought
+            )
+
     def record(self, end: ExitRecord, now_s: Callable[[], float]) -> Witnessed:
         """Ends the watch. After a failure it first finds out whether the neighbours are there.
 
@@ -90,6 +108,7 @@ class Witness:
         """
         if not self._is_watching:
             return {}
+        self._sought = set()
         has_failed = (end["cause"], end["code"]) != ("exited", 0) or "cut_short" in end
         has_failed |= end.get("save") == "too_late"
         self._last_probe_s = max(time.monotonic(), self._work_ended_s + LAST_PROBE_AFTER_S)
@@ -113,7 +132,7 @@ class Witness:
     def _watch(self) -> None:
         with closing(Prober(self._orders["enter_network"])) as prober:
             sent_s = math.inf
-            while ranks := self._ring():
+            while ranks := self._ring() | self._sought:
                 before_s, sent_s = sent_s, self._probe(prober, ranks)
                 if sent_s - before_s > _LEAST_PAUSE_S:
                     self._pause_s = before_s, sent_s - PROBE_PEERS_EVERY_S

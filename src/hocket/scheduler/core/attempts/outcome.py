@@ -216,7 +216,8 @@ def _out_of_time(evidence: Evidence) -> Outcome | None:
             return failed.exit.failed_s < task.exit.failed_s
         if task.exit.failed_s and (seen_s := evidence.last_seen_s.get(failed.node_rank)):
             return seen_s < task.exit.failed_s - LIMIT_SLACK_S
-        was_earlier = evidence.ended_s(failed) < limit_s - LIMIT_SLACK_S
+        was_found_silent = failed.exit.cause == "lost" and not failed.exit.last_seen  # late
+        was_earlier = evidence.ended_s(failed) < limit_s - LIMIT_SLACK_S * (not was_found_silent)
         return was_earlier and not evidence.is_past_limit(failed)
 
     had_failed = any(map(came_first, (*evidence.claiming["lost"], *evidence.claiming["crash"])))
