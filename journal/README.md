@@ -69,6 +69,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | --- | --- |
 | [a-queue-with-a-promise](a-queue-with-a-promise.md) | The first job in the queue has a latest start, and the planner is free within that. |
 | [breaking-the-latest-start](breaking-the-latest-start.md) | Where the latest start broke, and the rules around it. |
+| [sets-that-waited-for-ever](sets-that-waited-for-ever.md) | A set gathers its quota after an hour, and `--no-kill` holds up no fence. |
 | [hunting-for-starvation](hunting-for-starvation.md) | How jobs starved beside broken servers and endless queues. |
 | [a-queue-with-few-prices](a-queue-with-few-prices.md) | Rules that say what they guarantee replace 25 tuned prices. **Partly superseded** by [a-queue-with-a-promise](a-queue-with-a-promise.md). |
 | [why-the-guard-broke](why-the-guard-broke.md) | An overdue job counts on whole jobs, loans go by claims, and a stop pays for the waits that it causes. |
@@ -182,6 +183,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 
 | page | the decision |
 | --- | --- |
+| [a-limit-beside-a-dead-server](a-limit-beside-a-dead-server.md) | When a trainer under a script can be warned though another server is silent. |
 | [holding-the-exit](holding-the-exit.md) | A stop runs no trap, and at a forced end the trainer is held at its exit. |
 | [judging-after-save](judging-after-save.md) | `--after-save` is rewritten so that each of its parts counts. |
 | [one-procedure-for-every-end](one-procedure-for-every-end.md) | Only a trainer learns of a stop, and an unsafe stop is declined. **Partly superseded** by [holding-the-exit](holding-the-exit.md). |

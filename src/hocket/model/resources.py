@@ -100,6 +100,25 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
         part, parts = 7 * slots, 8 * self.slots
         return Amount(cores or self.cores * part // parts, memory_mib or has_mib * part // parts)
 
+    def fit_side_by_side(self, servers: int, jobs: Iterable[tuple[int, int, float]]) -> bool:
+        """Whether CPU jobs fit the margins of so many such servers, if placed in this order.
+
+        Each is given by its servers, cores and GiB.
+        """
+        rooms = [(servers, self.margin)]  # so many of each
+        for lacking, cores, memory_gib in jobs:
+            cores, memory_mib = self.held(cores, memory_gib, 0)
+            held, left = Amount(min(cores, self.margin.cores), memory_mib), []
+            for count, room in rooms:
+                taken = min(count, lacking) if held.fits(room) else 0
+                rest = Amount(room.cores - held.cores, room.memory_mib - held.memory_mib)
+                left += [(taken, rest), (count - taken, room)]
+                lacking -= taken
+            if lacking:
+                return False
+            rooms = [each for each in left if each[0]]
+        return True
+
     @property
     def whole(self) -> Amount:
         return Amount(self.cores or _PLENTY, int(self.memory_gib * 1024) or _PLENTY)

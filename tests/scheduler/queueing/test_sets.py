@@ -142,3 +142,57 @@ def test_the_parts_of_a_pool_are_placed_near_each_other():
     parts = site.submit_set(job(16), job(16))
     site.settle()
     assert {n for name in parts for n in site.state.jobs[name].placement.servers} == {8, 9, 10, 11}
+
+
+def keep_the_quota_busy(site, hours):
+    """With small jobs that never end at the same time."""
+    for run_s in 300, 600, 900, 1200:
+        site.run_for(job(4), run_s)
+    site.settle()
+    sets = [site.submit_set(job(8), job(8, "old")) for _ in range(2)]
+    for _ in range(12 * hours):
+        site.run_for(job(4), 1200)
+    return sets
+
+
+def test_no_set_in_two_pools_is_passed_for_ever_by_its_tenant_s_jobs():
+    site = SiteWithSets(THREE_POOLS)
+    site.do(commands.SetQuota("default", 16))
+    sets = keep_the_quota_busy(site, 8)
+    site.run(6 * HOUR_S)
+    assert all(map(site.start_of, sets))
+
+
+def test_a_set_that_keeps_part_of_its_quota_gives_way_to_a_job_that_needs_all():
+    site = SiteWithSets(THREE_POOLS)
+    site.do(commands.SetQuota("default", 16))
+    began_s, _ = site.now_s, site.run_for(job(8), 2 * HOUR_S)
+    site.settle()
+    parts = site.submit_set(job(8), job(8, "old"))
+    site.run(1.5 * HOUR_S)
+    urgent = site.run_for(replace(job(16), priority=1), 600)
+    site.run(HOUR_S)
+    assert site.start_of([urgent]) == began_s + 2 * HOUR_S < site.start_of(parts)
+
+
+def test_a_set_that_is_larger_than_its_quota_keeps_none_of_it():
+    site = SiteWithSets(THREE_POOLS)
+    site.do(commands.SetQuota("default", 24))
+    site.submit_set(job(16), job(16, "old"))
+    site.run(2 * HOUR_S)
+    other = site.run_for(job(24), 600)
+    site.run(2 * REST_S)
+    assert site.start_of([other])
+
+
+def test_a_set_keeps_no_cores_while_its_parts_cannot_fit_side_by_side():
+    site = SiteWithSets(Cluster.regular(2, 1).with_pools(POOLS[1:2], ()))
+    site.do(commands.Drain(1, "away"))
+    parts = site.submit_set(job(0), job(0))
+    site.run(600)
+    other = site.run_for(job(0), 60)
+    site.run(2 * REST_S)
+    assert site.start_of([other]) and not site.start_of(parts)
+    site.do(commands.Drain(1, None))
+    site.run(600)
+    assert site.start_of(parts)

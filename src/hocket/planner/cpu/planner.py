@@ -5,8 +5,8 @@ later or elsewhere because of a CPU job. One that is in the way is ended by the 
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Mapping
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -33,6 +33,10 @@ REST_S = 1.0  # the longest that either planner is passed over for the other
 class Trainings(Protocol):
     busy: bool
 
+    @property
+    def site_quotas(self) -> Mapping[str, int]: ...
+    @property
+    def held(self) -> Counter[str]: ...
     def tell(self, fact: Fact) -> None: ...
     def decide(self, now_s: float) -> list[Decision]: ...
     def stand_by(self) -> None: ...
@@ -97,6 +101,12 @@ class CpuPlanner:
     def explain(self, name: str) -> Explanation | None:
         pool = self._pool_for(self._requests[name])
         return pool.explain(request) if (request := pool.queue.get(name)) else None
+
+    def could_hold_all_beside(self, request: Request, others: Sequence[Request]) -> bool:
+        """Whether its pool, if empty, could hold it with those of these that go there too."""
+        pool = self._pool_for(request)
+        own = [it for it in others if self._pool_for(it) is pool]
+        return not own or pool.could_hold(sorted([request, *own], key=lambda it: it.number))
 
     def _follow_site(self, view: SiteView) -> None:
         if cluster := view.cluster:

@@ -229,6 +229,10 @@ class CpuPool:
     def _front_of(self, user: User) -> list[Request]:
         return self.queue.front(DEPTH, CONSIDERED // len(self.queue.users), user)
 
+    def could_hold(self, requests: Iterable[Request]) -> bool:
+        self._update_room()
+        return self._room.could_hold(requests)
+
     def explain(self, request: Request) -> Waiting:
         self._update_room()
         barred, keeper = self._never(request), self._keepers.get(_reservation(request))

@@ -91,6 +91,14 @@ class Room:
     def usable_but(self, servers: Collection[int]) -> int:
         return int(np.count_nonzero(self._usable) - np.count_nonzero(self._usable[list(servers)]))
 
+    def could_hold(self, requests: Iterable[Request]) -> bool:
+        """All at once, if the usable servers were empty and as small as the smallest."""
+        in_use, size = set(np.unique(self._size_of[self._usable]).tolist()), self._declared
+        for each in (it for it, index in self._sizes.items() if index in in_use):
+            size = size.capped(each.cores, each.memory_gib)
+        jobs = ((it.servers, it.cores, it.memory_gib) for it in requests)
+        return size.fit_side_by_side(self.usable_but(()), jobs)
+
     def resize(self, servers: Sequence[int], cores: int, memory_gib: float) -> None:
         """It empties them too, since what a job holds depends on its server's size."""
         size, at = self._declared.capped(cores, memory_gib), list(servers)

@@ -8,9 +8,14 @@ are given back, and the set waits in that group's queue. So it holds nothing mea
 
 Two busy queues could then pass a set back and forth for ever. So a group *keeps* its place while a
 later one waits, if it has once had no room when a later one had. All sets have their groups in one
-order, so no two wait for each other's servers. They could for each other's part of a quota, so
-nothing is kept while a quota is what lacks. If its quota holds each of a set's groups but not all,
-no queue can stand for that: the set rests outside them, and is tried again now and then.
+order, so no two wait for each other's servers.
+
+A set *rests* outside the queues, and is tried again now and then, if no queue can stand for what it
+lacks: its quota holds each group but not all, or its pool is too small for its parts without
+accelerators. Small jobs could keep a quota too full for ever. So a set that has long rested for
+one *gathers* it: each group keeps its place, and with that its part of the quota. Only one set of a
+tenant does so at a time, and it rests again if another job is ahead of it for the quota. So nothing
+waits for a part that is kept for something that waits for it.
 
 Noted places are not in the log. A new planner begins where the log has the set's standing.
 """
@@ -41,6 +46,7 @@ from hocket.planner.sets.groups import Group, groups_of
 
 ANSWER_S = 5.0  # a busy planner has so long to place the next group
 REST_S = 30.0
+PASSED_S = 3600.0  # before a set gathers its quota, which leaves servers idle
 LONGEST_KEPT_S = 6 * 3600.0  # since the group that is waited for may never fit
 
 
@@ -52,6 +58,7 @@ class _Set:
     queued: int | None = None  # that group; none once the set's start has been decided
     asked_s: float = -math.inf  # when that was queued
     keeping: set[int] = field(default_factory=set)  # the groups that keep a place
+    passed_since_s: float = math.inf  # when it first rested for its quota
 
 
 class WithSets(WithCpuJobs):
@@ -62,6 +69,7 @@ class WithSets(WithCpuJobs):
         self._set_of: dict[str, str] = {}  # by waiting part
         self._with_places: dict[_Set, None] = {}
         self._resting: dict[_Set, tuple[float, Explanation | None]] = {}  # until when, and why
+        self._gathering: dict[str, _Set] = {}  # by tenant
         self._unplanned: set[str] = set()  # parts that were started with no plan of their own
         self._is_asking = False  # a queue has changed since the last decision
 
@@ -88,6 +96,7 @@ class WithSets(WithCpuJobs):
         if rested and self._resting[rested][0] <= now_s and not self._is_asking:
             del self._resting[rested]
             self._assemble(rested)
+            self._consider_gathering(rested, now_s)
             self._is_asking = True
         return decisions
 
@@ -155,6 +164,7 @@ class WithSets(WithCpuJobs):
         waiting.groups, waiting.places, waiting.queued = [], {}, None
         self._with_places.pop(waiting, None)
         self._resting.pop(waiting, None)
+        self._stop_gathering(waiting)
 
     def _enqueue(self, waiting: _Set, index: int) -> None:
         group, waiting.queued = waiting.groups[index], index
@@ -191,8 +201,18 @@ class WithSets(WithCpuJobs):
         queued = waiting.queued
         assert queued is not None
         why = self.explain(waiting.groups[queued].name)
+        request = waiting.groups[queued].request
+        placed = [waiting.groups[index].request for index in waiting.places]
         lacks_quota = isinstance(why, Waiting) and why.reason == "quota"
-        if lacks_quota and any(waiting.groups[n].request.accelerators for n in waiting.places):
+        if lacks_quota and self._gathering.get(request.tenant) is waiting:
+            is_in_time = now_s <= waiting.asked_s + LONGEST_KEPT_S
+            lacks_quota = not (is_in_time and self._can_gather(waiting, request))
+        if lacks_quota and any(it.accelerators for it in placed):
+            waiting.passed_since_s = min(waiting.passed_since_s, now_s)
+            yield from self._rest(waiting, why, now_s)
+            return
+        of_cores = [it for it in placed if not it.accelerators]
+        if not (request.accelerators or self._cpu.could_hold_all_beside(request, of_cores)):
             yield from self._rest(waiting, why, now_s)
             return
         if max(waiting.places) > queued and queued not in waiting.keeping:
@@ -209,6 +229,25 @@ class WithSets(WithCpuJobs):
             yield from _given_up(view)
         if not kept:
             del self._with_places[waiting]
+
+    def _consider_gathering(self, waiting: _Set, now_s: float) -> None:
+        if now_s < waiting.passed_since_s + PASSED_S or (queued := waiting.queued) is None:
+            return
+        if self._gathering.setdefault(waiting.groups[0].request.tenant, waiting) is waiting:
+            earlier = enumerate(waiting.groups[:-1])
+            waiting.keeping |= {index for index, group in earlier if group.request.accelerators}
+            self._enqueue(waiting, queued)
+
+    def _can_gather(self, waiting: _Set, queued: Request) -> bool:
+        """Whether the quota could hold the whole set, and only running jobs are in its way."""
+        quota = self.trainings.site_quotas.get(queued.tenant, math.inf)
+        needs = sum(group.request.accelerators for group in waiting.groups)
+        return needs <= quota < self.trainings.held[queued.tenant] + queued.accelerators
+
+    def _stop_gathering(self, waiting: _Set) -> None:
+        if waiting in self._gathering.values():
+            self._gathering = {of: it for of, it in self._gathering.items() if it is not waiting}
+            waiting.keeping, waiting.passed_since_s = set(), math.inf
 
     def _rest(self, waiting: _Set, why: Explanation | None, now_s: float) -> Iterator[Decision]:
         for group in waiting.groups:

@@ -77,6 +77,7 @@ class Pools:
         self._pools = {name: _Pool(make, cluster, name) for name in names}
         self._pool_of: dict[str, _Pool] = {}  # by job
         self._quotas: dict[str, int] = {}
+        self.site_quotas: Mapping[str, int] = self._quotas
         for pool in self._pools.values():
             pool.planner.site_quotas = self._quotas
             others = (each.planner for each in self._pools.values() if each is not pool)
@@ -85,6 +86,10 @@ class Pools:
         self._max_wait_s = math.inf  # of fair share
         self._now_s = 0.0
         self.busy = False
+
+    @property
+    def held(self) -> Counter[str]:
+        return sum((pool.planner.held for pool in self._pools.values()), Counter())
 
     def tell(self, fact: Fact) -> None:
         match fact:

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.parts import ONLY_OF_THE_FIRST, Part, packed
 from hocket.model.pool import Pool
-from hocket.model.resources import Amount
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.state import calendar, pools
@@ -95,17 +94,8 @@ def _check_cores(state: State, pool: Pool, own: list[JobSpec]) -> None:
     """Those without accelerators are placed in their order, each beside the earlier ones."""
     if len(own) < 2:
         return
-    size = resources.smallest(state, pool)
-    rooms = [(state.counters.of_pool[pool.name].by_state.total(), size.margin)]  # so many of each
-    for spec in own:
-        cores, memory_mib = size.held(spec.cores or 0, spec.memory_gib or 0.0, 0)
-        held, lacking, left = Amount(min(cores, size.margin.cores), memory_mib), spec.servers, []
-        for count, room in rooms:
-            taken = min(count, lacking) if held.fits(room) else 0
-            rest = Amount(room.cores - held.cores, room.memory_mib - held.memory_mib)
-            left += [(taken, rest), (count - taken, room)]
-            lacking -= taken
-        if lacking:
-            what = "the set's parts without accelerators need more cores or memory"
-            raise Refused("impossible", f"{what} than the pool {pool.name} has for such jobs")
-        rooms = [each for each in left if each[0]]
+    servers = state.counters.of_pool[pool.name].by_state.total()
+    jobs = ((spec.servers, spec.cores or 0, spec.memory_gib or 0.0) for spec in own)
+    if not resources.smallest(state, pool).fit_side_by_side(servers, jobs):
+        what = "the set's parts without accelerators need more cores or memory"
+        raise Refused("impossible", f"{what} than the pool {pool.name} has for such jobs")

@@ -9,8 +9,8 @@ The limits guard live jobs on a server that is only cut off. So an order has one
 
     silent    little else has fallen silent, so the server itself is probably at fault
     off       its power command shows it as off, so it has no live job, and no limit applies
-    stalled   each of its jobs has stalled or been ended on all its servers that are heard.
-              The limits then count racks, since one switch silences a whole rack
+    stalled   each of its jobs has stalled or been ended on all its servers that are heard, or
+              can do without it. The limits then count racks, since one switch silences a rack
 
 A rack's feed is switched off on the last two grounds, if they hold for every server in it.
 """
@@ -31,6 +31,7 @@ from hocket.scheduler.core.servers.survey import (
 )
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 
@@ -96,9 +97,18 @@ def obstacle_when_stalled(state: State, number: int, survey: Survey) -> str | No
             and not job.latest.lost_peers
         ):
             return _DRAINED
-        if not survey.has_stalled_elsewhere(task.job):
+        if _can_do_without_silent_servers(state, job):
+            if server.drained is not None:
+                return _DRAINED
+        elif not survey.has_stalled_elsewhere(task.job):
             return f"job {task.job} is not known to have stalled"
     return None
+
+
+def _can_do_without_silent_servers(state: State, job: Job) -> bool:
+    """With `--no-kill`. Such a script trains on, and only a fence ends its `srun` over there."""
+    is_heard = state.servers[job.latest.rows[0].server].replica is not None
+    return job.spec.outlives_servers and job.state == "running" and is_heard
 
 
 def outside_crowds(state: State, silent: Sequence[int], most_at_once: int) -> list[int]:
