@@ -11,6 +11,7 @@ import pytest
 
 from hocket.lab.lab import Lab, lab_cluster
 from tests.end_to_end.test_peers import ONLOOKER, TRAIN, WRAPPED, Pair, paused
+from tests.waiting import eventually
 
 LIMIT_S = 20.0
 SAVES = {"stoppable": True, "checkpoint": "run", "time_limit_s": LIMIT_S}
@@ -41,6 +42,19 @@ def cut_off(lab, job, node_rank):
             subprocess.check_call([*rule, "del", "blackhole", "prio", "0"])
 
 
+def await_probes(lab, job, node_rank):
+    """A shim that has never reached its neighbour may be behind a firewall."""
+    enter = lab.fabric.enter(f"server{job.client.status(job.id).tasks[node_rank].server}")
+
+    def connections():
+        lines = subprocess.check_output([*enter, "cat", "/proc/net/snmp"], text=True).splitlines()
+        names, counts = (line.split() for line in lines if line.startswith("Tcp:"))
+        return int(counts[names.index("ActiveOpens")])
+
+    before = connections()
+    eventually(lambda: connections() >= before + 3 or job.saves)
+
+
 @pytest.mark.parametrize("stoppable", [True, False])
 def test_it_saves_though_that_server_cannot_be_reached(lab, tmp_path, stoppable):
     (tmp_path / "alone.py").write_text(ALONE)
@@ -49,6 +63,7 @@ def test_it_saves_though_that_server_cannot_be_reached(lab, tmp_path, stoppable)
     with lab.client() as client:
         job = Pair(lab, client, tmp_path, script, grace_s=20.0, **options)
         job.await_training()
+        await_probes(lab, job, 1)
         with cut_off(lab, job, 0):
             job.await_no_processes(1)
         job.end()
@@ -59,6 +74,7 @@ def test_no_script_goes_on_behind_a_shim_that_stands_still(lab, tmp_path):
     with lab.client() as client:
         job = Pair(lab, client, tmp_path, f"{ONLOOKER} {WRAPPED}", save_limit_s=12.0, **SAVES)
         job.await_training()
+        await_probes(lab, job, 1)
         with paused(job.agents[0], job.shim(0)):
             job.await_no_processes(1)
         job.end()
@@ -70,6 +86,7 @@ def test_nor_beside_a_server_that_has_missed_an_extension(lab, tmp_path):
         options = SAVES | {"save_limit_s": 12.0, "grace_s": 1.0}
         job = Pair(lab, client, tmp_path, f"{ONLOOKER} {WRAPPED}", **options)
         job.await_training()
+        await_probes(lab, job, 1)
         with cut_off(lab, job, 1):
             client.update(job.id, time_limit_s=3600.0)
             job.await_no_processes(1)
