@@ -2,6 +2,7 @@
 
 from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.leaving import is_sure_to_save
@@ -19,6 +20,18 @@ def test_a_stop_with_no_evidence_bars_its_recipe_even_if_a_server_died(site):
     assert record.stops[-1].outcome == "lost"
     with the_bug():
         assert not is_sure_to_save(site.state.ledger, record)
+
+
+@known_bug("no training's limit is lowered for it, and it may not run twice")
+def test_a_cpu_job_that_keeps_to_its_memory_outlives_a_training_that_fills_its_own(site):
+    training = site.run(JobSpec(("train",), 8), 0)
+    site.place(cpu_job := site.submit(JobSpec(("load",), 0)), 0, slots=())
+    killed = TaskStatus(cpu_job, 1, Exit("exited", 137, out_of_memory_gib=0.0))
+    status = Status("boot", "", "host0", 9000, (TaskStatus(training, 1), killed))
+    site.do(commands.Reported(0, 0, status))
+    assert site.state_of(training) == "running" and site.state.jobs[cpu_job].attempt == 1
+    with the_bug():
+        assert site.state_of(cpu_job) != "failed"
 
 
 @known_bug("the job may be running there, with only its agent away")
