@@ -208,6 +208,8 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [srun-has-a-deputy](srun-has-a-deputy.md) | A login node's `srun` has a deputy inside the job. |
 | [slurm-on-a-login-node](slurm-on-a-login-node.md) | Outside a job, `srun` only forwards to an `srun` on the job's first server. **Partly superseded** by [srun-has-a-deputy](srun-has-a-deputy.md). |
 | [comparing-with-the-newest-slurm](comparing-with-the-newest-slurm.md) | The tests compare with two releases of Slurm. |
+| [what-slurms-clients-call](what-slurms-clients-call.md) | `--json` is a subset of Slurm's, and only shims know steps and take signals. |
+| [long-scripts](long-scripts.md) | Only a job's first server gets its whole script. |
 | [the-submitters-environment](the-submitters-environment.md) | A job gets its submitter's environment. |
 | [launchers](launchers.md) | A launcher starts once a server, so that a job trains one model. |
 | [doubts-about-launchers](doubts-about-launchers.md) | Where a script's launcher is in doubt, submission asks. |

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hocket.agent.executor.limits import inherits_real_time
 from hocket.agent.shim.tags import channel_path, file_path, remove_channel
-from hocket.model.batch import MOST_SCRIPT_LETTERS
+from hocket.model.batch import MOST_SHORT_LETTERS
 from hocket.model.messages import Exit, Peer
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
@@ -74,7 +74,7 @@ def python(program: str) -> tuple[str, ...]:
 
 def test_no_first_line_of_a_script_holds_up_the_agent() -> None:
     """A regular expression keeps Python's lock, and so would silence the whole server."""
-    lines = [f"#!/bin/sh -{'l' * MOST_SCRIPT_LETTERS}!", f"#!{'/sh' * 20_000} -l!"] * 50
+    lines = [f"#!/bin/sh -{'l' * MOST_SHORT_LETTERS}!", f"#!{'/sh' * 20_000} -l!"] * 50
     program = """
 import pathlib, sys
 from hocket.agent.executor.batch import Batch, script_command

@@ -37,6 +37,7 @@ from tests.faults.records import (
 ANY_REPLICA_S = 8.0
 ONE_REPLICA_S = 1.0
 PYTHON_PATH = f"{Path(hocket.__file__).parents[1]}:{Path(__file__).parents[2]}"
+PADDING = "\n" + "#" * 5000  # so that a job's other servers get only an outline of its script
 
 
 class Clients:
@@ -217,7 +218,7 @@ def _srun(command: str) -> str:
 
 def _as_script(spec: JobSpec, script: str) -> JobSpec:
     return msgspec.structs.replace(
-        spec, command=("script",), process_per="job", batch=Batch(script)
+        spec, command=("script",), process_per="job", batch=Batch(script + PADDING)
     )
 
 

@@ -508,6 +508,14 @@ async def test_a_gang_s_environment_crosses_to_the_relay_once(scene):
 
 
 @in_a_scene
+async def test_a_large_submission_reaches_the_servers_that_keep_it_for_a_restore(scene):
+    scene.site.run(JobSpec(("train",), 8, env={"LARGE": "x" * 30_000}, restarts=1), 0)
+    scene.changed()
+    await scene.wait(1)
+    assert [len(it.submission) > 30_000 for it in scene.hosts[0].got(BulkySpec)] == [True]
+
+
+@in_a_scene
 async def test_a_replica_that_is_just_back_leaves_agents_to_their_relays_for_a_moment(scene):
     home = scene.homes[1]
     home.relays.tend(is_ready=False)

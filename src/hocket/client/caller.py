@@ -144,7 +144,8 @@ def _encode(
         raise Refused("malformed", f"the request cannot be written, since {why}") from None
     except ValueError as error:
         raise Refused("malformed", f"the request cannot be written: {error}") from None
-    if len(body) > MAX_BODY_BYTES:
+    script = fields.get("spec", {}).get("batch", {}).get("script", "")
+    if len(body) - len(msgspec.json.encode(script)) * bool(script) > MAX_BODY_BYTES:
         raise Refused("too_large", f"the request is over the limit of {MAX_BODY_BYTES} bytes")
     return path, body
 

@@ -11,7 +11,7 @@ MOST_SCRIPT_BYTES = 1 << 16
 MOST_SCRIPTS = 16
 
 _OTHER_INTERPRETER = patterns.lazy(r"#!(?!.*sh\b)")
-_SCRIPT_NAME = patterns.lazy(r"[\w./-]+\.(?:ba)?sh\b|(?<![\w./-])\./[\w./-]+")
+_SCRIPT_NAME = patterns.lazy(r"(?<![\w./-])(?:[\w./-]+\.(?:ba)?sh\b|\./[\w./-]+)")
 _COMMENT = patterns.lazy(r"(^|\s)#.*")
 
 

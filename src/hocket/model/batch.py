@@ -7,11 +7,14 @@ from msgspec import Meta, Struct
 
 from hocket.model.arrays import HIGHEST_INDEX, split_id
 
-MOST_SCRIPT_LETTERS = 65_536
+MOST_SCRIPT_BYTES = 1 << 20
+MOST_SHORT_LETTERS = 65_536  # the API gives a longer script only on request
+_READ_LETTERS = 2 * MOST_SHORT_LETTERS
 CLUSTER_NAME = "hocket"
 KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL, for a job or a step, as in Slurm
 # Shown in place of a finished job's script, if no replica has a sound copy. If it is run, it fails.
 LOST_SCRIPT = "#!/bin/sh\necho 'The history has lost this script.' >&2\nexit 1\n"
+UNSHOWN_SCRIPT = "#!/bin/sh\necho 'Too long: see scontrol write batch_script.' >&2\nexit 1\n"
 
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
@@ -46,6 +49,20 @@ def through_env(options: Iterable[str], command: Sequence[str]) -> list[str]:
     return ["/usr/bin/env", *options, *plain, *command]
 
 
+def check_size(script: str) -> None:
+    if len(script.encode(errors="replace")) > MOST_SCRIPT_BYTES:
+        raise ValueError(f"a batch script may have {MOST_SCRIPT_BYTES:,} bytes at most")
+
+
+def beginning(script: str) -> str:
+    """The whole lines that a submitter's checks read as shell code, which takes long."""
+    return script if len(script) <= _READ_LETTERS else script[:_READ_LETTERS].rpartition("\n")[0]
+
+
+class Script(Struct, frozen=True):
+    text: str
+
+
 class Notice(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     """A signal that tells the job that its time limit is near. It goes on running."""
 
@@ -60,7 +77,7 @@ class Batch(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True,
     Its `command` is the script's name, which is only shown, and then its arguments.
     """
 
-    script: Annotated[str, Meta(pattern=r"^[^\x00]+$", max_length=MOST_SCRIPT_LETTERS)]
+    script: Annotated[str, Meta(pattern=r"^[^\x00]+$", max_length=MOST_SCRIPT_BYTES)]
     gpus: Annotated[int, Meta(ge=0, le=1024)] | None = None  # seen on each server; none: all held
     append: bool = False  # or else the first attempt empties the job's output files
     requeue: bool = True  # it may be sent back to the queue while it runs, by itself or its user

@@ -27,13 +27,14 @@ _NAME = rf"\b({'|'.join(SETTINGS)})\b"
 # NAME=4, ${NAME:-4} or ${NAME:=4}. NAME=$NAME only shows it, or passes it on.
 _ASSIGNMENT = patterns.lazy(_NAME + r"""(?::?=|:?-)(?!["']?\$\{?\1\b|\})["']?([^\s"';}]*)""")
 _LINE = patterns.lazy(rf"^{_NAME}=[ \t]*([^\s#]*)", re.MULTILINE)  # of an nccl.conf
+_MAY_NAME_ONE = patterns.lazy("|".join(SETTINGS))
 _UNSETTING = patterns.lazy(r"\bunset [\w -]*")
 _COMMENT = patterns.lazy(r"(?<!\S)#.*")
 
 
 def assigned_in(text: str) -> dict[str, str]:
     """The settings in a script or a command. One that is only unset is empty."""
-    code = _COMMENT.sub("", text)
+    code = _COMMENT.sub("", "\n".join(filter(_MAY_NAME_ONE.search, text.split("\n"))))
     unset = re.findall(_NAME, " ".join(_UNSETTING.findall(code)))
     return dict.fromkeys(unset, "") | dict(_ASSIGNMENT.findall(code))
 

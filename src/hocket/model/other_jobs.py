@@ -4,6 +4,7 @@ Such a job needs the real ports; see `agent.executor.usual_ports`. A wrong yes o
 """
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 from hocket.model import patterns
 from hocket.model.spec import JobSpec
@@ -18,15 +19,20 @@ _OWN_COUNT = patterns.lazy(
 )
 
 
+@lru_cache(1)  # for the elements of an array
+def _read(text: str) -> tuple[frozenset[str], frozenset[tuple[str, str]]]:
+    return frozenset(_NODES.findall(text)), frozenset(_ASSIGNMENT.findall(text))
+
+
 def may_meet_other_jobs(spec: JobSpec, scripts: Iterable[str] = ()) -> bool:
     """`scripts` has the text of those that it runs, which only its submitter can read."""
     if spec.part:
         return True
     env = spec.whole_env
-    text = "\n".join([spec.code, *scripts])
-    counts = {*_NODES.findall(text), env.get("PET_NNODES", "1")}
+    named, assignments = _read("\n".join([spec.code, *scripts]))
+    counts = {*named, env.get("PET_NNODES", "1")}
     values: dict[str, set[str]] = {}
-    for name, value in *env.items(), *_ASSIGNMENT.findall(text):
+    for name, value in *env.items(), *assignments:
         values.setdefault(name, set()).add(value)
     followed: set[str] = set()
     while counts:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model import file_patterns, parallelism, patterns
 from hocket.model.arrays import parse_array
-from hocket.model.batch import Batch, WarningSignal
+from hocket.model.batch import MOST_SHORT_LETTERS, UNSHOWN_SCRIPT, Batch, WarningSignal, check_size
 from hocket.model.containers import FOLDER, MOUNTS, ContainerOptions
 from hocket.model.dependencies import parse_dependencies
 from hocket.model.errors import HocketError
@@ -198,6 +198,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     def check_texts(self) -> None:
         """Reads the fields that have a syntax, as the job is submitted. Raises `ValueError`."""
+        if self.batch:
+            check_size(self.batch.script)
         if self.mesh is not None:
             parallelism.parse(self.mesh)
         for pattern in filter(None, (self.output, self.error)):
@@ -261,7 +263,15 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     def as_shown(self) -> "JobSpec":
         """What the API gives back."""
-        return replace(self, login_env=None, login_digest="")
+        spec = self.with_script(UNSHOWN_SCRIPT) if self.has_a_long_script else self
+        return replace(spec, login_env=None, login_digest="")
+
+    @property
+    def has_a_long_script(self) -> bool:
+        return bool(self.batch and len(self.batch.script) > MOST_SHORT_LETTERS)
+
+    def with_script(self, script: str) -> "JobSpec":
+        return replace(self, batch=replace(self.batch, script=script)) if self.batch else self
 
     @property
     def lasting_checkpoint(self) -> str | None:

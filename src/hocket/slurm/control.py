@@ -4,6 +4,7 @@ import getpass
 import os
 import re
 import signal
+import sys
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 from hocket.client import Client
 from hocket.client.several import cancel_each, for_each
 from hocket.gate.job_servers import listed
-from hocket.model import hostlist
+from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, JobQuery, JobSummary, StateFilter
 from hocket.model.arrays import split_id
 from hocket.model.batch import REQUEUE_VARIABLE
@@ -125,10 +126,11 @@ def scontrol(arguments: Sequence[str]) -> int:
             print("".join(f"{host}\n" for host in _hosts(lists)), end="")
         case ["show", "config"]:
             print(*(f"{name:<23} = {it}" for name, it in CONFIG.items()), sep="\n")
-        case ["show", "hostlist", hosts]:
-            print(hostlist.compress(hosts_in(hosts)))
-        case ["show", "hostlistsorted", hosts]:
-            print(hostlist.compress(hostlist.in_order(hosts_in(hosts))))
+        case ["show", "hostlist" | "hostlistsorted" as how, hosts]:
+            names = hosts_in(hosts)
+            print(hostlist.compress(names if how == "hostlist" else hostlist.in_order(names)))
+        case ["write", "batch_script", job, *file] if len(file) < 2:
+            _write_script(job_ids([job])[0], file[0] if file else f"slurm-{job}.sh")
         case ["requeue", job] if job_ids([job]) == [os.environ.get("HOCKET_JOB")]:
             _requeue_own_job()
         case ["release", *words]:
@@ -141,7 +143,7 @@ def scontrol(arguments: Sequence[str]) -> int:
             change(verb, arguments[1:], "quiet" in options)
         case _:
             can = "ping; show config, job, step, node, partition, reservation and hostnames; "
-            can += "requeue, hold, release, create, update and delete"
+            can += "requeue, hold, release, create, update, delete and write batch_script"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
 
@@ -155,6 +157,16 @@ def _requeue_own_job() -> None:
         file.write("!")
 
 
+def _write_script(job: str, file: str) -> None:
+    with Client.for_site() as client:
+        text = client.call(routes.SCRIPT, routes.SCRIPT.takes(), job=job).text.encode()
+    if file == "-":
+        sys.stdout.buffer.write(text)
+    else:
+        Path(file).write_bytes(text)
+        print(f"batch script for job {job} written to {file}")
+
+
 def _hosts(lists: Sequence[str]) -> list[str]:
     own = os.environ.get("SLURM_JOB_NODELIST", "")
     if not (own or any(lists)):  # that variable is left out if it is too long
@@ -163,6 +175,8 @@ def _hosts(lists: Sequence[str]) -> list[str]:
 
 
 def _scontrol_words(arguments: list[str]) -> list[str]:
+    if arguments[:1] == ["write"]:
+        return arguments
     if arguments[:1] not in (["requeue"], ["hold"], ["release"]):
         return [part for word in arguments for part in word.split("=", 1)]
     words = [re.sub("(?i)^job(id)?=", "", word) for word in arguments]

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import PurePath
 
 from hocket.model import patterns
+from hocket.model.batch import beginning
 from hocket.model.errors import HocketError
 from hocket.slurm.allocation import Allocation
 from hocket.slurm.commands import SRUN, UNKNOWN, check_one_component
@@ -27,7 +28,7 @@ def check_steps(
     """
     if not _can_be_read(script):
         return
-    for line, words, is_sure in commands_of(script):
+    for line, words, is_sure in commands_of(beginning(script)):
         where = f"line {line} of the script"
         if missing := _MISSING_COMMAND.match(" ".join([*words[:3], ""])):
             tell(f"Hocket has no `{missing[1]}`, so {where} will fail; see docs/slurm.md.")
@@ -57,7 +58,7 @@ def needs_runtime(script: str) -> bool:
         return False
     return any(
         is_sure and words[0] == "srun" and _known_options(words[1:])[0].get("container-image")
-        for _, words, is_sure in commands_of(script)
+        for _, words, is_sure in commands_of(beginning(script))
     )
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from hocket.client.logins import NOT_TEXT
 from hocket.model import patterns
-from hocket.model.batch import MOST_SCRIPT_LETTERS
+from hocket.model.batch import MOST_SCRIPT_BYTES, check_size
 from hocket.model.errors import HocketError
 from hocket.slurm import pyxis
 from hocket.slurm.commands import SBATCH, overridden
@@ -37,13 +37,15 @@ def read_script(source: Path | int) -> str:
     with open(
         source, encoding="utf-8-sig", errors="surrogateescape", newline="", closefd=is_own
     ) as file:
-        text = file.read(2 * MOST_SCRIPT_LETTERS + 2)
+        text = file.read(2 * MOST_SCRIPT_BYTES + 2)
     return text.replace("\r\n" if "\n" in text else "\r", "\n")
 
 
 def check_text(script: str) -> None:
-    if len(script) > MOST_SCRIPT_LETTERS:
-        raise HocketError(f"a batch script may have {MOST_SCRIPT_LETTERS:,} letters at most")
+    try:
+        check_size(script)
+    except ValueError as error:
+        raise HocketError(str(error)) from None
     if not script.strip():
         raise HocketError("the script is empty")
     if re.match(r"\s+#!\s*/", script):  # its shell and that one's options would be passed over

@@ -56,6 +56,7 @@ RARE = {
     "batch": [
         None,
         Batch(SCRIPT),
+        Batch(SCRIPT + ": long\n" * 10_000),
         Batch(SCRIPT, requeue=False),
         Batch(SCRIPT, only_if_lost=True),
         Batch(SCRIPT, no_kill=True),

@@ -40,6 +40,7 @@ from hocket.model.batch import (
     through_env,
 )
 from hocket.model.messages import Launch
+from hocket.model.script_cues import READS_HOSTNAME, READS_NODE_LIST
 from hocket.site.slurm_commands import (
     LISTED_HOSTNAME,
     LISTED_VARIABLE,
@@ -51,8 +52,6 @@ USUAL_INTERPRETER = "/bin/bash"
 SHELL_BATCH = Batch(script="", requeue=False)  # stands in for a script, in an interactive job
 
 _FIRST_LINE_LETTERS = 255  # the kernel reads no more
-_READS_NODE_LIST = re.compile(r"NODELIST|show\s+hostname")
-_READS_HOSTNAME = re.compile(r"\$\{?HOSTNAME\b")
 
 # A login shell's profile may replace the PATH, and only bash reads the prelude after that. Others
 # find `_HOOK` in place of their script's #! line. It mends the PATH, and writes that line back.
@@ -66,7 +65,7 @@ def batch_orders(batch: Batch, folder: Path, no_kill: bool = False) -> BatchOrde
     if asked := batch.notice:
         number = signal.Signals[asked.signal].value
         notice = NoticeOrders(signal=number, before_s=asked.before_s, to_script=asked.to_script)
-    listed = {"hostname": str(LISTED_HOSTNAME)} if _READS_NODE_LIST.search(batch.script) else {}
+    listed = {"hostname": str(LISTED_HOSTNAME)} if READS_NODE_LIST.search(batch.script) else {}
     return BatchOrders(
         folder=str(folder),
         script=_with_hook(batch.script),
@@ -172,7 +171,7 @@ def batch_variables(
         "SLURM_GPUS_ON_NODE": len(devices) or None,
         "SLURM_RESTART_COUNT": launch.earlier_runs or None,
     }
-    if _READS_NODE_LIST.search(batch.script) and _READS_HOSTNAME.search(batch.script):
+    if READS_NODE_LIST.search(batch.script) and READS_HOSTNAME.search(batch.script):
         variables |= {"HOSTNAME": variables["SLURMD_NODENAME"], LISTED_VARIABLE: 1}
     variables |= component_variables(launch)
     if index is not None and spec.array:

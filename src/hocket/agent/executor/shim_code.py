@@ -21,6 +21,7 @@ _FILES = (
     *("gate/__init__.py", "gate/channel.py", "gate/finder.py", "gate/gate.py", "gate/rule.py"),
     *("gate/sent_counter.py", "gate/tap_file.py", "gate/tap_paths.py"),
     *("model/__init__.py", "model/file_patterns.py", "model/hostlist.py", "model/job_ids.py"),
+    "model/script_cues.py",
     *("site/__init__.py", "site/linux.py", "site/prctl.py", "site/signal_wait.py"),
 )
 _NEVER_STALE = MAGIC_NUMBER + (1).to_bytes(4, "little") + bytes(8)  # a header, as in PEP 552

@@ -10,7 +10,7 @@ import re
 from pathlib import Path
 
 from hocket.agent.shim.batch_folder import SCRIPT_FILE, BatchOrders
-from hocket.agent.shim.usr_bin import NEW_PATH
+from hocket.model.script_cues import SETS_PATH_ANEW
 
 NO_SRUN = "its script set the PATH anew, and so found no srun (keep $PATH in the new one)"
 MAYBE_NO_SRUN = "its output says that srun was not found; if a step is missing, check its PATH"
@@ -48,4 +48,4 @@ class MissingSrun:
 
     def _starts_srun(self, program: bytes) -> bool:
         line = rf"(?m)^[^#\n]*(?<![\w.-]){re.escape(program.decode())} [^;:|&\n]*\bsrun "
-        return bool(NEW_PATH.search(self._script) and re.search(line, self._script))
+        return bool(SETS_PATH_ANEW.search(self._script) and re.search(line, self._script))

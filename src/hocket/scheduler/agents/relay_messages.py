@@ -104,7 +104,7 @@ class ToldSpec(_Item, frozen=True):
     stream: int
     number: int
     checksum: int
-    packed: bytes  # likewise; the relay does not read it
+    packed: bytes  # its spec and its submission; likewise, and the relay reads neither
 
 
 class WantPing(_Item, frozen=True):

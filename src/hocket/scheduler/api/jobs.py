@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
 from hocket.model.arrays import split_id
-from hocket.model.batch import LOST_SCRIPT
+from hocket.model.batch import LOST_SCRIPT, Script
 from hocket.model.calendar import own_of
 from hocket.model.flow_settings import job_factor
 from hocket.model.flows import describe_outflows
@@ -36,7 +36,7 @@ from hocket.scheduler.core.attempts import (
     stop_proposals,
 )
 from hocket.scheduler.core.attempts.earlier_servers import known_runs, servers_of
-from hocket.scheduler.core.state import commands, pools, scripts
+from hocket.scheduler.core.state import commands, pools, scripts, tickets
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recipes import recipe_of
@@ -239,6 +239,15 @@ async def status(call: Call[api.Input]) -> api.JobDetail:
         await call.replica.summaries.refresh([job.id])
         job = await recall.find(call.replica.history, job.id)
     return await _with_its_set(call.replica, job)
+
+
+@handlers.of(routes.SCRIPT)
+async def script(call: Call[api.Input]) -> Script:
+    job = await call.job()
+    if not job.spec.batch or job.spec.batch.script in (LOST_SCRIPT, tickets.NO_SCRIPT):
+        why = "it is lost" if job.spec.batch else "it is no batch job"
+        raise Refused("not_found", f"job {job.id} has no script, since {why}")
+    return Script(job.spec.batch.script)
 
 
 async def _with_its_set(replica: Replica, job: Job) -> api.JobDetail:

@@ -13,10 +13,11 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError, RawRequestMessage
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from hocket.model import routes
-from hocket.model.api import MAX_BODY_BYTES, Problem, ProblemCode
+from hocket.model.api import MAX_BODY_BYTES, Problem, ProblemCode, Submission
 from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
@@ -264,16 +265,31 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
         if request.get(_WAITS_TO_SEND) and request.transport:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         async with nullcontext() if request.content.is_eof() else asyncio.timeout(REQUEST_S):
-            body = await request.read()
-        return msgspec.json.decode(body or b"{}", type=route.takes)
+            body = await request.clone(client_max_size=route.most_bytes).read()
+        return _from_json(body, route.takes)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Refused("malformed", in_words(error)[:500]) from None
     except web.HTTPRequestEntityTooLarge:
-        raise Refused("too_large", f"a request may have {MAX_BODY_BYTES} bytes at most") from None
+        raise _too_large() from None
     except OSError:  # as when a cut delays it, which is no fault of the request's
         raise Refused("unavailable", "the request did not arrive in time") from None
     except (web.RequestPayloadError, HttpProcessingError):
         raise Refused("malformed", "the body did not arrive whole") from None
+
+
+def _from_json(body: bytes, takes: type[Takes]) -> Takes:
+    if len(body) > MAX_BODY_BYTES and b'"script"' not in body:
+        raise _too_large()
+    given = msgspec.json.decode(body or b"{}", type=takes)
+    if isinstance(given, Submission) and len(body) > MAX_BODY_BYTES:
+        rest = replace(given, spec=given.spec.with_script(""))
+        if len(_encoder.encode(rest)) > MAX_BODY_BYTES:
+            raise _too_large()
+    return given
+
+
+def _too_large() -> Refused:
+    return Refused("too_large", f"a request may have {MAX_BODY_BYTES} bytes, beside a batch script")
 
 
 async def _handle(request: web.Request, handler: Handler) -> web.StreamResponse:

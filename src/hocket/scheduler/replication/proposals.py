@@ -17,6 +17,7 @@ from hocket.scheduler.core.state.state import Changes
 
 UNKNOWN = Problem("unknown", "the request may or may not take effect; it is safe to look or retry")
 MOST_A_FORWARD = 128
+FORWARD_BYTES = 16 << 20  # well within what a peer reads
 
 
 class Proposals:
@@ -55,8 +56,15 @@ class Proposals:
     def _flush(self) -> None:
         unsent = [self._pending[ticket][0] for ticket in self._unsent if ticket in self._pending]
         self._unsent.clear()
-        for first in range(0, len(unsent), MOST_A_FORWARD):
-            self._forward(unsent[first : first + MOST_A_FORWARD])
+        some, size_bytes = list[Raw](), 0
+        for proposal in unsent:
+            if len(some) == MOST_A_FORWARD or size_bytes > FORWARD_BYTES:
+                self._forward(some)
+                some, size_bytes = [], 0
+            some.append(proposal)
+            size_bytes += len(proposal)
+        if some:
+            self._forward(some)
 
     def _withdraw(self, ticket: int, timer: asyncio.TimerHandle) -> None:
         """Forgets a proposal that nobody waits for any more, so that no later leader gets it."""

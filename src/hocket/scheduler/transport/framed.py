@@ -6,6 +6,7 @@ import math
 from typing import Generic, TypeVar, cast
 
 from hocket.model.api import MAX_BODY_BYTES
+from hocket.model.batch import MOST_SCRIPT_BYTES
 from hocket.model.formats import Format, FormatMismatch, Message
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.messages import MAX_TASKS
@@ -16,7 +17,7 @@ logger = logging.getLogger(__name__)
 
 MOST_UNSENT_TO_AGENT_BYTES = 4 * 1024 * 1024
 # A reader may be so far beyond its connection's limit, while it keeps taking something.
-BURST_BYTES = MAX_TASKS * MAX_BODY_BYTES  # every spec of a server
+BURST_BYTES = MAX_TASKS * (MAX_BODY_BYTES + MOST_SCRIPT_BYTES)  # every spec of a server
 ITEMS_A_BATCH = 256
 
 Item = TypeVar("Item")

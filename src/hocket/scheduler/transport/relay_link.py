@@ -14,12 +14,14 @@ from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, 
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import now_s
 from hocket.scheduler.transport.connections import ServedAgent
-from hocket.scheduler.transport.framed import Batching
+from hocket.scheduler.transport.framed import ITEMS_A_BATCH, Batching
 from hocket.site.authenticator import REREAD_S, Authenticator
 from hocket.site.identity import Credential
 from hocket.site.relay_passes import RENEWED_S
 
 logger = logging.getLogger(__name__)
+
+_MOST_BATCHED_BYTES = MAX_BATCH_BYTES // ITEMS_A_BATCH // 2  # a larger spec ends its batch
 
 
 class _RelayedAgent(ServedAgent):
@@ -122,9 +124,11 @@ class RelayLink(Batching[list[Up], Down]):
         if isinstance(message, PeerList):
             self.put(items.ToldPeers(stream, self._lists.shortened(message)))
         elif isinstance(message, BulkySpec):
-            packed = msgpack.encode(message.spec)
+            packed = msgpack.encode((message.spec, message.submission))
             told = items.ToldSpec(stream, message.number, zlib.crc32(packed), packed)
-            self.put(self._lists.shortened(told))
+            self.put(told := self._lists.shortened(told))
+            if len(told.packed) > _MOST_BATCHED_BYTES:
+                self.flush()
         else:
             self.put(items.Told(stream, frame(message, AGENT_PROTOCOL)))
 

@@ -3,6 +3,8 @@
 from msgspec import msgpack
 from msgspec.structs import astuple
 
+from hocket.model.api import MAX_BODY_BYTES
+from hocket.model.batch import MOST_SHORT_LETTERS
 from hocket.scheduler.core.state import elements, scripts, tickets
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.sealing import Keys
@@ -39,7 +41,7 @@ def ticket_of(job: Job, task: Task) -> Ticket:
 
 
 def sealed_submission(state: State, job: Job, task: Task, keys: Keys) -> bytes:
-    """Empty if this task is not to keep it."""
+    """Empty if this task is not to keep it, or its agent could not send so much back."""
     spec = job.spec
     may_run_again = spec.stoppable or spec.restarts or spec.borrow or job.may_requeue
     if not may_run_again or task.node_rank >= tickets.MOST_KEEPERS or job.recovered.is_abridged:
@@ -47,6 +49,10 @@ def sealed_submission(state: State, job: Job, task: Task, keys: Keys) -> bytes:
     job = elements.array_of(state, job) if job.is_element else job
     spec, pieces = job.submitted_spec, state.logins.pieces_of(job.login)
     script = state.scripts.texts.get(scripts.name_in(spec), b"")
+    if len(script) > MAX_BODY_BYTES:
+        return b""
     issued = astuple(job.credentials) if job.credentials else None
     submission = Submission(job.id, job.user, job.key, spec, script, pieces, issued)
-    return keys.seal("submission", msgpack.encode(submission))
+    packed = msgpack.encode(submission)
+    is_too_large = len(script) > MOST_SHORT_LETTERS and len(packed) > MAX_BODY_BYTES
+    return b"" if is_too_large else keys.seal("submission", packed)

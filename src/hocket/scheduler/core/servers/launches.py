@@ -11,7 +11,7 @@ from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import gang_ports, hangs, standby, ticketing
 from hocket.scheduler.core.attempts.orders import Orders, orders_of
-from hocket.scheduler.core.state import elements, parts, tickets
+from hocket.scheduler.core.state import elements, parts, scripts, tickets
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
 from hocket.scheduler.core.state.sealing import Keys
@@ -44,6 +44,9 @@ def launch_of(state: State, task: Task, keys: Keys) -> Launch:
     return replace(
         launch,
         node_rank=rank,
+        spec=state.scripts.outlined(launch.spec, scripts.name_in(job.spec))
+        if rank
+        else launch.spec,
         slots=task.slots,
         seat=task.seat,
         taken_ports=gang_ports.of_others(state, job, row.server),

@@ -80,7 +80,7 @@ def _indexes(state: State) -> Indexes:
     for name, array in state.arrays.items():
         add({**array.by_state, "queued_at": array.queued_at, "ready": array.ready}, "arrays", name)
     add(vars(state.logins), "logins")
-    add(vars(state.scripts), "scripts")
+    add(vars(state.scripts) | {"_outlines": None}, "scripts")  # which are made on demand
     return found
 
 

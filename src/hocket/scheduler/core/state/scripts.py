@@ -2,18 +2,26 @@
 
 A stored job's spec has its script's *name*, a digest, in place of the text. Jobs of earlier
 formats have the text itself, which names nothing.
+
+The first server of a job runs its script. The others get only an *outline*, unless it is tiny.
 """
 
 import hashlib
 import re
 from collections import Counter
+from functools import lru_cache
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
+from hocket.model.batch import MOST_SHORT_LETTERS
+from hocket.model.flow_settings import assigned_in
+from hocket.model.script_cues import cues_in
 from hocket.model.spec import JobSpec
 
 SCRIPT_BYTES = 300  # that one costs beside its text
+LONG_ONES_KEPT = 64  # decoded
+MOST_UNOUTLINED_BYTES = 4096
+_MOST_VALUE_LETTERS = 1024
 
 
 def name_in(spec: JobSpec) -> str:
@@ -31,23 +39,43 @@ def split(user: str, spec: JobSpec) -> tuple[JobSpec, bytes]:
         return spec, b""
     text = spec.batch.script.encode()
     name = "#" + hashlib.sha256(msgpack.encode(user) + text).hexdigest()[:32]
-    return replace(spec, batch=replace(spec.batch, script=name)), text
+    return spec.with_script(name), text
 
 
 def joined(spec: JobSpec, text: bytes | None) -> JobSpec:
     if not (spec.batch and text):
         return spec
-    return replace(spec, batch=replace(spec.batch, script=text.decode()))
+    return spec.with_script(_decoded(text) if len(text) > MOST_SHORT_LETTERS else text.decode())
+
+
+@lru_cache(LONG_ONES_KEPT)
+def _decoded(text: bytes) -> str:
+    """So that all launches share one copy, and compare it at once."""
+    return text.decode()
+
+
+def _outline(script: str) -> str:
+    settings = (f"{name}={it[:_MOST_VALUE_LETTERS]}" for name, it in assigned_in(script).items())
+    return "\n".join(["#!/bin/false", *cues_in(script), *settings, ""])
 
 
 class Scripts:
     def __init__(self) -> None:
         self.texts: dict[str, bytes] = {}  # by name
+        self._outlines: dict[str, str] = {}  # likewise, once they have been needed
         self._active: Counter[str] = Counter()  # jobs that have each
         self._finished: Counter[str] = Counter()
 
     def whole(self, spec: JobSpec) -> JobSpec:
         return joined(spec, self.texts.get(name_in(spec)))
+
+    def outlined(self, spec: JobSpec, name: str) -> JobSpec:
+        """`spec` has the whole script of this name."""
+        if len(self.texts.get(name, b"")) <= MOST_UNOUTLINED_BYTES:
+            return spec
+        if name not in self._outlines:
+            self._outlines[name] = _outline(self.texts[name].decode())
+        return spec.with_script(self._outlines[name])
 
     def new_bytes(self, name: str, text: bytes) -> int:
         """What one more unfinished job with this script adds to its user's share."""
@@ -62,6 +90,7 @@ class Scripts:
         self._finished[name] += finished
         if not any(after := self._bytes(name)):
             del self.texts[name], self._active[name], self._finished[name]
+            self._outlines.pop(name, None)
         return after[0] - before[0], after[1] - before[1]
 
     def _bytes(self, name: str) -> tuple[int, int]:

@@ -125,7 +125,7 @@ class Image:
             checksum.add(recipes)
             yield _Recipes([RecipeLearned(*names, stats) for names, stats in recipes])
         yield from map(_Logins, map(checksum.add, _slices(self.logins.items())))
-        yield from map(_Scripts, map(checksum.add, _slices(self.scripts.items())))
+        yield from map(_Scripts, map(checksum.add, _by_size(self.scripts)))
         yield from map(Jobs, map(checksum.add, _slices(self.jobs)))
 
 
@@ -138,6 +138,17 @@ def _slices(records: Collection[_Record]) -> Iterator[list[_Record]]:
     rest = iter(records)
     for _ in range(0, len(records) + 1, _RECORDS_A_FRAME):
         yield list(islice(rest, _RECORDS_A_FRAME))
+
+
+def _by_size(scripts: dict[str, bytes]) -> Iterator[list[tuple[str, bytes]]]:
+    some, size_bytes = list[tuple[str, bytes]](), 0
+    for name, text in scripts.items():
+        some.append((name, text))
+        size_bytes += len(text)
+        if size_bytes >= CHUNK_BYTES or len(some) == _RECORDS_A_FRAME:
+            yield some
+            some, size_bytes = [], 0
+    yield some
 
 
 def _chunks(parts: Iterator[Part]) -> Iterator[bytes]:

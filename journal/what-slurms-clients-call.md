@@ -1,0 +1,32 @@
+# What Slurm's clients call
+
+## The problem
+
+Monarch 0.7 reads `squeue --json`. Without it, it crashed and left its GPUs held. SkyPilot lists a job's steps and signals them, and exporters ask for cores, memory and eligibility.
+
+## JSON
+
+We recorded what Slurm 26.05 prints for running, held and failed jobs, an array, a heterogeneous job, nodes, a reservation and steps.
+
+| option | verdict |
+| --- | --- |
+| Give all of Slurm's 130 fields of a job, with zeros for what Hocket lacks | No. A zero is an answer, and would be false. |
+| Give a subset, under Slurm's names and types | Chosen. A test checks that each path and type of ours is in the real answer to the same line. |
+| Fetch each job's details for `squeue` | No. It takes a request for each job. A list has what its rows have, and a named job has its command and files too. |
+
+Rows gained a job's cores and memory on each server. *Eligible* has no record: it is derived from the uptime at which the job last entered the queue, so an outage meanwhile can make it late.
+
+## Steps and signals
+
+| option | verdict |
+| --- | --- |
+| A command in the log, which launches carry | No. A signal would reach a silent server minutes late, and steps are in no record. |
+| Signal the `srun`s on the first server, and let them pass it on | No. They pass on only some signals, and need not be on that server. |
+| Ask every shim through the way that `hocket exec` uses, 256 servers a request | Chosen. A shim remembers a signal's key, so a retry sends nothing twice. |
+
+Under Slurm, `--full` also signals `srun`, which passes it on. We leave `srun` out, so that a task has each signal once.
+
+## What went wrong
+
+- Slurm 22.05's `sacct` shows a job as completed before it has its requested resources, and then prints `16?` for `ReqMem`. Such fields are tested on given jobs, and not beside it.
+- `sacct --duplicates` has only evicted runs, since other attempts leave no times in a job's record.
