@@ -98,7 +98,8 @@ def test_an_agent_gives_neighbours_the_same_ports(site, scheduler):
         scheduler.desire(
             *(replace(it, peers=(Peer(0, "127.0.0.1", first_port + it.places[0]),)) for it in jobs)
         )
-        assert [eventually(lambda n=n: scheduler.log(n)) for n in "123"] == ["served\n"] * 3
+        eventually(lambda: all(scheduler.log(n).endswith("\n") for n in "123"))
+        assert [scheduler.log(n) for n in "123"] == ["served\n"] * 3
 
 
 def test_another_host_is_reached_at_the_real_port_and_this_one_is_not(run_as_job):

@@ -84,7 +84,7 @@ def carry_out(state: State, command: Decided) -> None:
             _stop(state, job, stop)
         case RoomKept() as room, Job() as job if job.state in _WANTS_ROOM or job.latest.proposal:
             rooms.note_decision(state, job, room)
-        case Standing() as standing, Job(state="queued") as job:
+        case Standing() as standing, Job(state="queued", array=None) as job:
             state.put_job(replace(job, standing=standing), _putting_off(state, job, standing))
 
 
