@@ -56,11 +56,16 @@ def submit_until(stop: Event, random: Random, acknowledged: dict[str, tuple[str,
 
 def end_allocations(random: Random, endings: int) -> None:
     """Short pauses end one as it makes the site, joins it or takes the replicas over."""
-    for _ in range(endings):
-        while len(shell("squeue -h").splitlines()) < 2:
+
+    def running() -> list[str]:
+        while len(shell("squeue -h -t pending,running").splitlines()) < 2:
             allocate(random.choice([1, 1, 2, 3]))
+        return shell("squeue -h -t running -o %A").split()
+
+    for _ in range(endings):
+        running()
         time.sleep(random.uniform(0, random.choice([4, 15, 35])))
-        job = random.choice(eventually(lambda: shell("squeue -h -t running -o %A").split()))
+        job = random.choice(eventually(running))
         print(line := random.choice(ENDINGS).format(job), flush=True)
         shell(line)
         if "requeue" in line:

@@ -15,14 +15,14 @@ STEP = {"SLURM_STEP_ID": "0", "SLURM_CPUS_ON_NODE": "1", "SLURM_MEM_PER_CPU": "2
 
 
 @pytest.fixture
-def four_gpus(monkeypatch):
+def four_gpus(monkeypatch, tmp_path):
     """Their device files are not in the order of their buses."""
 
     async def survey(_):
         return {nvidia.Gpu(f"GPU-{n}", f"bus{n}", f"nvidia{3 - n}", "H100"): "" for n in range(4)}
 
     monkeypatch.setattr(nvidia, "survey", survey)
-    monkeypatch.setattr(nvidia, "PROGRAM", "sh")
+    monkeypatch.setattr("hocket.agent.executor.devices.DRIVER", tmp_path)
 
 
 @pytest.fixture
@@ -43,6 +43,20 @@ def node(four_gpus):
 def test_it_takes_only_the_gpus_that_it_was_lent(variables, devices):
     node = allocation.survey("n1", variables)
     assert (node.devices, pool_for(node, []).accelerators_per_server) == (devices, len(devices))
+
+
+@pytest.mark.usefixtures("four_gpus")
+def test_a_node_that_was_lent_no_gpu_does_not_ask_the_driver(monkeypatch):
+    monkeypatch.delattr(nvidia, "survey")
+    assert allocation.survey("n1", STEP).accelerators == 0
+
+
+def test_hidden_processes_do_not_show_that_the_fabric_manager_is_gone(tmp_path, monkeypatch):
+    (tmp_path / "driver/nvidia-nvswitch/devices/0").mkdir(parents=True)
+    monkeypatch.setattr(nvidia, "PROC", tmp_path)
+    assert nvidia._lacks_fabric_manager()
+    monkeypatch.setattr(nvidia, "_INIT", tmp_path / "1")
+    assert not nvidia._lacks_fabric_manager()
 
 
 @pytest.mark.usefixtures("four_gpus")

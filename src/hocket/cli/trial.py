@@ -1,5 +1,6 @@
 """`hocket trial`: what Hocket does on these machines, as a report."""
 
+import os
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -23,19 +24,19 @@ INCOMPLETE = 3  # as for `hocket doctor`
 def trial(
     report: Annotated[Path, Option(help="Where the report goes.")] = Path("hocket-trial.md"),
     pool: Annotated[str | None, Option(help="By default the first with accelerators.")] = None,
-    seconds: Annotated[float, Option(min=1, max=600, help="Of each of 12 rounds.")] = 10,
+    seconds: Annotated[float, Option(min=1, max=600, help="Of each of 16 rounds.")] = 8,
     wait: Annotated[float, Option(min=0, help="Seconds to wait for the site to be up.")] = 3600,
     site: SiteFolder = None,
 ) -> None:
     """Check NCCL, run a pair of jobs placed and timed against not, and write a report.
 
-    It takes about five minutes on four idle servers. The `python3` of your PATH needs PyTorch.
+    It takes about six minutes on four idle servers. The `python3` of your PATH needs PyTorch.
     Without GPUs it uses gloo. It exits with 1 on a problem, and with 3 if it had to skip a part.
     """
     from hocket.guest.report import Report
 
-    with report.open("a"):  # so that a wrong path costs no trial
-        pass
+    if report.is_dir() or not os.access(report if report.exists() else report.parent, os.W_OK):
+        raise HocketError(f"cannot write {report}; name another file with --report")
     with _await_site(site, wait) as client:
         pools = [it for it in client.pools() if it.accelerators_per_server and it.servers]
         if not (chosen := next((it for it in pools if pool in (None, it.name)), None)):

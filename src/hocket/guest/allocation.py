@@ -3,7 +3,6 @@
 import asyncio
 import os
 import re
-import shutil
 import socket
 from collections.abc import Mapping
 from contextlib import suppress
@@ -14,6 +13,7 @@ import psutil
 from msgspec import Struct
 
 from hocket.agent.checks import nvidia
+from hocket.agent.executor import devices
 from hocket.guest.landlord import Step
 from hocket.model.errors import HocketError
 from hocket.site.config import ReplicaAddress
@@ -73,23 +73,26 @@ def find_allocation(name: str | None, variables: Mapping[str, str]) -> Allocatio
 def survey(name: str, variables: Mapping[str, str]) -> Node:
     if _AMD_DRIVER.exists() and variables.get("ROCR_VISIBLE_DEVICES"):
         raise HocketError("a guest cannot keep jobs to its share of AMD's GPUs, only of NVIDIA's")
-    found = list(asyncio.run(nvidia.survey(SURVEY_S))) if shutil.which(nvidia.PROGRAM) else []
-    lent = lent_gpus(variables, len(found))
-    own = [_gpu_named(each, found) for each in lent] if found else []
+    has_gpus = devices.DRIVER.exists() or any(devices.DEV.glob("nvidia[0-9]*"))
+    lent, own = lent_gpus(variables), []
+    if has_gpus and lent != []:  # with none lent, nvidia-smi may see none and fail
+        found = list(asyncio.run(nvidia.survey(SURVEY_S)))
+        own = found if lent is None else [_gpu_named(each, found) for each in lent]
+    accelerators = len(own or lent or ())
     cores = len(os.sched_getaffinity(0))
     cores = min(cores, given_cores := int(variables.get("SLURM_CPUS_ON_NODE", cores)))
     memory_mib = (
         int(variables.get("SLURM_MEM_PER_NODE", 0))
         or int(variables.get("SLURM_MEM_PER_CPU", 0)) * given_cores
-        or int(variables.get("SLURM_MEM_PER_GPU", 0)) * len(lent)
+        or int(variables.get("SLURM_MEM_PER_GPU", 0)) * accelerators
         or psutil.virtual_memory().total >> 20
     )
     return Node(
         name,
         host := socket.gethostname(),
         _switch(variables),
-        len(lent),
-        (own or found)[0].model if found else "",
+        accelerators,
+        (own and own[0].model) or "NVIDIA" * has_gpus,
         tuple(gpu.file for gpu in own),
         cores,
         memory_mib / 1024,
@@ -97,10 +100,10 @@ def survey(name: str, variables: Mapping[str, str]) -> Node:
     )
 
 
-def lent_gpus(variables: Mapping[str, str], on_the_machine: int) -> list[str]:
-    """As CUDA names them. Slurm names none if it lends none, though all may be in sight."""
+def lent_gpus(variables: Mapping[str, str]) -> list[str] | None:
+    """As CUDA names them, or None for all. Slurm names none if it lends none."""
     if "CUDA_VISIBLE_DEVICES" not in variables and not is_under_srun(variables):
-        return list(map(str, range(on_the_machine)))
+        return None
     names = variables.get("CUDA_VISIBLE_DEVICES", "").split(",")
     return [name for name in names if name not in ("", "-1", "NoDevFiles")]
 

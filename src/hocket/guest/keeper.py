@@ -49,21 +49,22 @@ def keep(
         signal.signal(number, lambda number, _: signals.append(number))
     if records.must_leave(allocation.name):
         raise HocketError(f"the allocation {allocation.name} has left this site for good")
-    node, stewarding = survey(allocation.node, os.environ), Future[None]()
-    tell(f"{node.name} brings {_share(node)} to the site in {records.site_folder}.")
     with ExitStack() as stack:
+        if allocation.is_first and allocation.nodes > 1:  # the others can do nothing without it
+            stack.callback(records.tell_to_leave, allocation.name)
+        node, stewarding = survey(allocation.node, os.environ), Future[None]()
+        tell(f"{node.name} brings {_share(node)} to the site in {records.site_folder}.")
         keeper = Keeper(records, allocation.name, node, agent_options, tell, stack)
         records.put_node(allocation.name, node)
         if allocation.is_first:
             work = Steward(records, allocation, tell).run
             Thread(target=_report_failure, args=[work, stewarding], daemon=True).start()
-        while not (signals or records.must_leave(allocation.name)):
+        while not signals and keeper.stays():
             if stewarding.done():
-                records.tell_to_leave(allocation.name)
                 stewarding.result()
-            keeper.tend()
             time.sleep(LOOK_EVERY_S)
-        keeper.wind_up()
+        if not records.has_ended(allocation.name):  # or its jobs may be restarting elsewhere
+            keeper.wind_up()
     tell(f"{node.name} has left. The queue stays in {records.site_folder}.")
 
 
@@ -96,12 +97,25 @@ class Keeper:
         stack.callback(self._reaper.stop)
         self._term, self._began_s = Term(), time.monotonic()
         self._server: int | None = None
+        self._fault = ""  # that was last told
         self._running: dict[Path, tuple[psutil.Process, float]] = {}  # by folder, and since when
 
-    def tend(self) -> None:
-        records = self._records
+    def stays(self) -> bool:
+        """Tends its processes, unless it must leave. A fault of the shared folder ends no job."""
         if not self._reaper.running:
             raise HocketError("the parent of this node's agent and jobs has been killed")
+        try:
+            if self._records.must_leave(self._allocation):
+                return False
+            self._tend()
+        except (HocketError, OSError, psutil.Error) as error:
+            if str(error) != self._fault:
+                self._tell(f"{self._node.name} will try again: {error}.")
+            self._fault = str(error)
+        return True
+
+    def _tend(self) -> None:
+        records = self._records
         if not (term := records.term()).hosts:
             return self._tell_if_alone()
         if term != self._term:  # an agent reads site.toml only when it starts; its jobs run on
@@ -138,8 +152,7 @@ class Keeper:
             process, since_s = self._running[folder]
             if is_alive(process) or time.monotonic() - since_s < RESTART_AFTER_S:
                 return
-            said = (folder / "log").read_text(errors="replace").strip().rpartition("\n")[2]
-            self._tell(f"Starting the {command} of {self._node.name} again. It last said: {said}")
+            self._tell(f"Starting the {command} of {self._node.name} again; see {folder}/log.")
         folder.mkdir(parents=True, exist_ok=True)
         places = f"--site={self._records.site_folder}", f"--data={folder / 'data'}"
         process = self._reaper.spawn([*_HOCKET, command, *places, *options], folder / "log")
@@ -170,4 +183,4 @@ def _report_failure(work: Callable[[], None], to: Future[None]) -> None:
 def _share(node: Node) -> str:
     kind = f"{node.model} GPU" if node.model else "emulated accelerator"
     accelerators = words.count(node.accelerators, kind) if node.accelerators else "no GPU"
-    return f"{accelerators}, {words.count(node.cores, 'core')} and {node.memory_gib:,.0f} GiB"
+    return f"{accelerators}, {words.count(node.cores, 'core')} and {node.memory_gib:,.4g} GiB"

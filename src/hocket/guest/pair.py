@@ -23,7 +23,7 @@ from hocket.model.spec import JobSpec, to_spec
 
 SCRIPT = Path(trial.__file__).with_name("pair.py")
 ALONE, UNTIMED, TIMED, PLACED = "alone", "scattered", "scattered, timed", "placed and timed"
-ROUNDS, MOST_SERVERS = 3, 16
+ROUNDS, MOST_SERVERS = 4, 16
 SPREAD = 0.025  # one job's loop is shorter by this share, and the other's longer
 WARM_LOOPS, SETTLING_LOOPS, LEAST_LOOPS = 3, 6, 5
 PATIENCE_S, POLL_S = 300.0, 0.5  # for a job to start, or to make a few loops

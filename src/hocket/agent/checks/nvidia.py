@@ -19,6 +19,7 @@ from hocket.site.programs import run_program
 PROGRAM = "nvidia-smi"
 MOST_REPORT_BYTES = 16 << 20  # eight GPUs take a quarter of a MiB
 PROC = Path("/proc")
+_INIT = Path("/proc/1")  # where `hidepid` hides that, it hides all of root's processes
 
 _REPORT = re.compile(r"<nvidia_smi_log>.*</nvidia_smi_log>", re.DOTALL)
 _PROCESSES = re.compile(r"<processes>.*?</processes>", re.DOTALL)  # jobs choose these names
@@ -99,7 +100,7 @@ def wrong_count(found: int, expected: int) -> str:
 
 def _lacks_fabric_manager() -> bool:
     """No GPU shows that: older ones have no fabric state, and an H100's stays as it was."""
-    if not any(PROC.glob("driver/nvidia-nvswitch/devices/*")):
+    if not any(PROC.glob("driver/nvidia-nvswitch/devices/*")) or not _INIT.exists():
         return False
     for process in PROC.glob("[0-9]*"):
         with suppress(OSError):
