@@ -5,9 +5,12 @@ from msgspec.structs import replace
 
 from hocket.agent.checks import nvidia
 from hocket.cli.main import run
+from hocket.client import Client
+from hocket.client.endpoint import Endpoint
 from hocket.guest import allocation, replicas
 from hocket.guest.records import Claim, Records
 from hocket.guest.steward import pool_for
+from hocket.model.api import Problem
 from hocket.model.errors import HocketError
 from hocket.site.config import load_site
 
@@ -137,3 +140,19 @@ def test_a_mistake_makes_nothing(tmp_path, capfd, monkeypatch, line, complaint):
     assert run([*line.split(), f"--site={tmp_path / 'site'}"]) == 1
     assert complaint in capfd.readouterr().err
     assert not (tmp_path / "site").exists()
+
+
+def test_a_waiting_client_follows_the_replicas(tmp_path, node, monkeypatch):
+    records, other = Records(tmp_path), allocation.survey("e", STEP)
+    replicas.make_site(records, [node], pool_for(node, []))
+    replicas.admit_owner(records)
+
+    def ask(endpoint, *_):
+        if other.replicas[0].api_url.endswith(endpoint.address):
+            return b'{"name": "me", "operator": true}'
+        replicas.move_replicas(records, [other])
+        return Problem("unavailable", "nothing is listening")
+
+    monkeypatch.setattr(Endpoint, "ask", ask)
+    with Client.for_site(tmp_path) as client:
+        assert client.whoami().operator

@@ -6,14 +6,13 @@ ends as unknown, never as refused. All tries carry one idempotency key, so none 
 success.
 """
 
-import itertools
 import json
 import locale
 import os
 import random
 import secrets
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from urllib.parse import quote, urlencode
@@ -49,6 +48,8 @@ class Caller:
     def __init__(self, replicas: Sequence[Endpoint]) -> None:
         self._random = random.Random()  # the global generator is the program's, and may be seeded
         self._replicas = self._random.sample(replicas, len(replicas))
+        # Asked after each round without an answer. It gives the replicas if they have moved.
+        self.moved: Callable[[], list[Endpoint]] = list
 
     @property
     def preferred(self) -> Endpoint:
@@ -107,16 +108,18 @@ class Caller:
         """Each replica in turn with how long to wait for it, round after round."""
         patience_s = LONGEST_TRY_S if once else FIRST_TRY_S
         pause_s = FIRST_PAUSE_S
-        replicas = self._replicas
-        for replica in itertools.cycle(replicas):
-            left_s = deadline_s - time.monotonic()
-            if left_s <= 0:
-                return
-            yield replica, min(patience_s, left_s)
-            if replica is replicas[-1]:
-                time.sleep(self._random.uniform(pause_s / 2, pause_s))
-                patience_s = min(2 * patience_s, LONGEST_TRY_S)
-                pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+        while replicas := self._replicas:
+            for replica in replicas:
+                left_s = deadline_s - time.monotonic()
+                if left_s <= 0:
+                    return
+                yield replica, min(patience_s, left_s)
+            time.sleep(self._random.uniform(pause_s / 2, pause_s))
+            patience_s = min(2 * patience_s, LONGEST_TRY_S)
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            if moved := self.moved():
+                self.close()
+                self._replicas = moved
 
     def _prefer(self, replica: Endpoint) -> None:
         self._replicas = sorted(self._replicas, key=lambda other: other is not replica)
