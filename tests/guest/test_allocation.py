@@ -156,3 +156,11 @@ def test_a_waiting_client_follows_the_replicas(tmp_path, node, monkeypatch):
     monkeypatch.setattr(Endpoint, "ask", ask)
     with Client.for_site(tmp_path) as client:
         assert client.whoami().operator
+
+
+@pytest.mark.parametrize("line", ["issue user bob", "store restore backup -y", "store recover -y"])
+def test_what_a_guest_cannot_do_is_refused(tmp_path, node, capfd, line):
+    replicas.make_site(records := Records(tmp_path), [node], pool_for(node, []))
+    replicas.admit_owner(records)
+    assert run([*line.split(), f"--site={tmp_path}"]) == 1
+    assert "a guest's site cannot" in capfd.readouterr().err

@@ -12,7 +12,7 @@ from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, after_a_change, print_json, print_table
 from hocket.cli.signatures import Group, Option
 from hocket.model.errors import HocketError
-from hocket.site.config import find_site
+from hocket.site.config import GUEST_FOLDER, find_site, site_folder
 
 if TYPE_CHECKING:
     from hocket.store.operator import Operator
@@ -83,6 +83,7 @@ def restore(
     """Go back to a backup. All that has happened since is forgotten."""
     from hocket.scheduler import backup
 
+    _refuse_for_a_guest(site, "restored")
     absent = _run(site, lambda operator: operator.absent(), replica)
     _confirm("Jobs submitted since the backup will be forgotten.", absent, yes)
     _run(site, lambda operator: backup.restore(operator, file, absent), replica)
@@ -115,6 +116,7 @@ def vouch(yes: Yes = False, site: SiteFolder = None) -> None:
 @store.subcommand()
 def recover(yes: Yes = False, site: SiteFolder = None) -> None:
     """Go on from the best disk that is left, when you cannot vouch for the disks."""
+    _refuse_for_a_guest(site, "recovered")
     absent = _run(site, lambda operator: operator.absent())
     _confirm("The last few acknowledged jobs may be lost.", absent, yes)
     _run(site, lambda operator: operator.recover(absent))
@@ -132,6 +134,12 @@ def stop(
 
     if not asyncio.run(stop_member(data, ETCD_GRACE_S)):
         raise HocketError(f"nothing was stopped, since no member of this account runs in {data}")
+
+
+def _refuse_for_a_guest(site: Path | None, done: str) -> None:
+    if (site_folder(site) / GUEST_FOLDER).is_dir():
+        why = "it would forget servers that have joined, and their jobs"
+        raise HocketError(f"a guest's site cannot be {done}, since {why}; begin a new one")
 
 
 def _confirm(warning: str, absent: frozenset[int], yes: bool) -> None:

@@ -117,7 +117,7 @@ class Keeper:
     def _tend(self) -> None:
         records = self._records
         if not (term := records.term()).hosts:
-            return self._tell_if_alone()
+            return None if term.number else self._tell_if_alone()
         if term != self._term:  # an agent reads site.toml only when it starts; its jobs run on
             kill([process for process, _ in self._running.values()])
             self._term, self._running = term, {}
@@ -127,7 +127,7 @@ class Keeper:
         if self._server is None:
             self._server = records.server_of(self._allocation, self._node.name)
         if self._server is None:
-            return self._tell_if_alone()
+            return None
         folder = records.server_folder(self._server)
         return self._run(folder, "agent", f"--server={self._server}", *self._agent_options)
 

@@ -166,7 +166,10 @@ class Steward:
         claims: dict[int, Claim],
     ) -> api.ServerView:
         """A pool offers what the least of its servers has, so no job outgrows an allocation."""
-        pool = pool_for(node, list(client.pools()))
+        pool = pool_for(node, [*(pools := client.pools())])
+        if pool.name != pools[0].name and not any(it.pool == pool.name for it in present.values()):
+            cure = f"only jobs with --pool {pool.name} run there"
+            self._tell(f"{node.name} has other accelerators than the site began with, so {cure}.")
         mates = [
             claims[it.server].node
             for it in present.values()
