@@ -29,6 +29,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 
 | page | the decision |
 | --- | --- |
+| [the-audit-log](the-audit-log.md) | Operators' changes go to the history within the readings of usage. |
 | [never-restart-from-a-disk](never-restart-from-a-disk.md) | A store member that has stopped comes back empty, since a rolled-back disk looks like a sound one. |
 | [vouching-for-disks](vouching-for-disks.md) | An operator's word lets a majority of disks go on, without the cost of a restore. |
 | [what-condemns-a-disk](what-condemns-a-disk.md) | Only Hocket's own reading of a disk can call it damaged, and never a program's failure. |

@@ -15,6 +15,14 @@ def capacities(hocket: Shell) -> list[float]:
     return [link["gbps"] for link in hocket.json("links")]
 
 
+def test_the_audit_log_shows_the_latest_changes_last(hocket: Shell) -> None:
+    for word in "off", "on":
+        hocket.run(f"timing {word}")
+    header, row = hocket.run("audit --limit 1 --since now-1hour --by admin").splitlines()
+    assert header.split() == ["DATE", "BY", "CHANGE"]
+    assert 'admin  PUT /v1/timing {"on":true}' in row
+
+
 def test_a_drained_server_keeps_its_job_and_takes_no_more(hocket: Shell) -> None:
     old = hocket.running("-n 1")
     hocket.run("drain server0 1 --reason 'new fans'")

@@ -3,6 +3,7 @@
 Changes go through the production client's retries, so one that is done is done as a person sees it.
 """
 
+import re
 import time
 from collections.abc import Callable
 from functools import partial
@@ -15,6 +16,7 @@ from hocket.client import OutcomeUnknown, Refused
 from hocket.client.caller import Caller
 from hocket.client.endpoint import Endpoint
 from hocket.model import api, routes
+from hocket.model.audit import AuditQuery
 from hocket.model.calendar_api import NewReservation
 from hocket.model.routes import Gives, Route, Takes
 from hocket.site import authenticator, authority
@@ -78,12 +80,33 @@ class Settings:
         sent_s = time.monotonic()
         servers = self._call(routes.SERVERS, api.Input(), first).servers
         quotas = self._call(routes.USAGE, api.Input(), first).quotas
+        audited = self._audited(first, {one.name: one.server for one in servers})
         span_s = sent_s, time.monotonic()
+        for one in servers:
+            value = audited.get(("drained", one.server), 0)
+            self._file.append(Setting("drained", one.server, value, *span_s, "shown"))
+        for tenant in quotas:
+            value = audited.get(("quota", tenant), -1)
+            self._file.append(Setting("quota", tenant, value, *span_s, "shown"))
         for one in servers:
             self._file.append(Setting("drained", one.server, int(one.drained), *span_s, "shown"))
         for tenant, accelerators in quotas.items():
             self._file.append(Setting("quota", tenant, accelerators, *span_s, "shown"))
         return True
+
+    def _audited(self, first: int, numbers: dict[str, int]) -> dict[tuple[str, int | str], int]:
+        """The settings as the audit log has them last, which must be as right as those shown."""
+        found, query = dict[tuple[str, int | str], int](), AuditQuery()
+        while True:
+            for change in (page := self._call(routes.AUDIT, query, first)).changes:
+                if it := re.match(r"POST /v1/servers/(\S+)/(un)?drain", change.request):
+                    server = int(it[1]) if it[1].isdecimal() else numbers.get(it[1], -1)
+                    found.setdefault(("drained", server), int(not it[2]))
+                elif it := re.match(r"PUT /v1/quotas/(\S+) \D*(\d+)", change.request):
+                    found.setdefault(("quota", it[1]), int(it[2]))
+            if page.before is None:
+                return found
+            query = AuditQuery(before=page.before)
 
     def _call(
         self, route: Route[Takes, Gives], given: Takes, first: int | None, **parts: object

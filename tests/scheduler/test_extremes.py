@@ -187,7 +187,9 @@ class Site:
         jobs = [job.id for job in state.placed()] if draws.random() < 0.5 else list(state.jobs)
         path = {"job": draws.choice(jobs or ["1"]), "tenant": "default", "pool": "default"}
         path["link"] = str(draws.randrange(len(CLUSTER.link_gbps)))
-        request: Any = SimpleNamespace(match_info=path, headers={})
+        request: Any = SimpleNamespace(
+            match_info=path, headers={}, method=route.method, raw_path=route.path
+        )
         caller = Credential(Identity("operator", "admin"), 0, 2**40)
         with suppress(Refused):
             if len(body) <= api.MAX_BODY_BYTES:

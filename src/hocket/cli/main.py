@@ -54,6 +54,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "trust-machines",
             "handover",
         ],
+        "audit": ["audit"],
         "tap": ["tap"],
         "pools": ["pool"],
         "calendar": ["reservation"],

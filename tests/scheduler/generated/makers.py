@@ -113,7 +113,17 @@ class Makers:
                 lambda: (job(), "admin", self._update(), False, one(*[None] * 5, -60.0)),
             ),
             c.Requeue: (20, lambda: (job(), "admin")),
-            c.Once: (5, lambda: ("user", one(b"a", b"b", b"c"), c.Requeue(job(), "bob"), "bob")),
+            c.Once: (
+                5,
+                lambda: (
+                    "user",
+                    (call := one(b"a", b"b", b"c", None)),
+                    c.Requeue(job(), "bob"),
+                    "bob",
+                    "POST /" * (call != b"a"),
+                ),
+            ),
+            c.Note: (1, lambda: ("Something is done.",)),
             c.SwitchTiming: (2, lambda: (one(None, job()), one(False, True))),
             c.Decided: (10 if self._site.leads else 200, self._decision),
             c.AbortGang: (10, lambda: (*attempt(), one(None, self._server()))),

@@ -12,6 +12,7 @@ from msgspec import json
 
 from hocket.model.api import Done
 from hocket.model.arrays import element_id, parse_array
+from hocket.model.audit import MOST_LETTERS
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
@@ -109,7 +110,7 @@ class Call(Generic[Takes]):
         return number
 
     async def change(self, command: Command) -> Done:
-        result = await self.replica.write(self.once(command))
+        result = await self.replica.write(self.once(command, audited_as=self.in_words))
         assert isinstance(result, Done)
         return result
 
@@ -122,14 +123,26 @@ class Call(Generic[Takes]):
                 recall.judge(await recall.find(self.replica.history, job.id), command)
             raise
 
-    def once(self, command: Command, *part: str) -> Command:
+    def once(self, command: Command, *part: str, audited_as: str = "") -> Command:
         """The command, such that retries that carry one idempotency key take effect once."""
-        if not (key := self.request.headers.get(KEY_HEADER)):
+        digest = None
+        if key := self.request.headers.get(KEY_HEADER):
+            target = ascii((self.request.method, self.request.raw_path, key, *part))
+            call = json.encode((self.caller.name, target, self.input))
+            digest = blake2b(call, digest_size=16).digest()
+        if not (digest or audited_as):
             return command
-        target = ascii((self.request.method, self.request.raw_path, key, *part))
-        call = json.encode((self.caller.name, target, self.input))
-        digest = blake2b(call, digest_size=16).digest()
-        return Once(self.caller.role, digest, command, self.caller.name)
+        return Once(self.caller.role, digest, command, self.caller.name, audited_as)
+
+    @property
+    def in_words(self) -> str:
+        """For the audit log, which has only operators' requests."""
+        if not self.is_operator:
+            return ""
+        body = json.encode(self.input).decode()
+        text = f"{self.request.method} {self.request.raw_path} {body}".removesuffix(" {}")
+        text = text.encode(errors="replace").decode()
+        return text if len(text) <= MOST_LETTERS else f"{text[: MOST_LETTERS - 3]}..."
 
 
 _NUMBER = re.compile("[0-9]{1,9}")

@@ -17,7 +17,7 @@ from hocket.model.job_signals import (
 from hocket.model.messages import AskStep, StepVerb
 from hocket.model.words import listing
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.commands import Note, Refused
 
 handlers = Handlers()
 
@@ -37,6 +37,8 @@ async def _ask_all(call: Call[StepQuery] | Call[SignalJob], verb: StepVerb) -> R
     attempt = job.attempt if call.input.attempt is None else call.input.attempt
     if attempt != job.attempt or not job.is_placed:
         raise Refused("conflict", f"attempt {attempt} of job {job.id} is not running")
+    if verb == "signal" and job.user != call.caller.name and not first:
+        await call.change(Note(f"Job {job.id} of {job.user} is to be signalled."))
     body = json.encode(call.input)
     question = AskStep(0, job.id, job.attempt, job.user, job.key, verb, EVERY_STEP, body)
 

@@ -107,7 +107,8 @@ async def _cancel_orphan(call: Call[Cancellation], name: str) -> api.JobSummary:
     """Of a task with no ticket nothing is known but its job's number."""
     if not call.is_operator:
         raise Refused("forbidden", f"only an operator may cancel job {name}, which is forgotten")
-    await call.replica.write(commands.Cancel(name, call.caller.name, call.input.state))
+    command = commands.Cancel(name, call.caller.name, call.input.state)
+    await call.replica.write(call.once(command, audited_as=call.in_words))
     job = Job(name, "", "", JobSpec(("(forgotten)",), 0), 0, call.replica.restored_s, False)
     is_cancelled = "running" in api.STATES_NAMED[call.input.state]
     state: api.JobState = "stopping" if is_cancelled else "running"
@@ -164,8 +165,12 @@ async def _write_cancellation(call: Call[Cancellation] | Call[Cancellations], jo
     if _is_from_a_backup(call.replica, job):
         check_agents_have_called(call.replica)
     command = commands.Cancel(job.id, call.caller.name, call.input.state)
+    words = f"POST {routes.CANCEL.path.format(job=job.id)}" * (job.user != call.caller.name)
     try:
-        await call.replica.write(call.once(command, job.id) if command.only else command)
+        is_plain = not (command.only or words)
+        await call.replica.write(
+            command if is_plain else call.once(command, job.id, audited_as=words)
+        )
     except Refused as refusal:
         if refusal.problem.code != "not_found":  # or it has just left for the history
             raise

@@ -22,6 +22,7 @@ from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
 from hocket.scheduler.api import (
+    audit,
     calendar,
     history_pages,
     job_lists,
@@ -59,11 +60,12 @@ HANDLERS = (
     | tap.handlers
     | wait_phrases.handlers
 )
-HANDLERS |= calendar.handlers
+HANDLERS |= calendar.handlers | audit.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
     f"GET {it.path}"
     for it in (
+        routes.AUDIT,
         routes.FLOWS,
         routes.JOBS,
         routes.ROWS,

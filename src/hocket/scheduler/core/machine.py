@@ -43,7 +43,7 @@ from hocket.scheduler.core.servers import (
     presence,
     replaced_machines,
 )
-from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state import audit, commands, pools
 from hocket.scheduler.core.state.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state.state import Changes, State
 
@@ -55,10 +55,12 @@ def _once(state: State, once: commands.Once) -> Result:
     owner = f"{once.role} {once.by}".rstrip()
     answers = state.ledger.answers.get(owner, {})
     for known in answers, state.ledger.answers.get(once.role, {}):
-        if once.call in known:
+        if once.call and once.call in known:
             return Done(f"An earlier try did this: {known[once.call]}")
     result = HANDLERS[type(once.command)](state, once.command)
-    if isinstance(result, Done):
+    if once.request:
+        audit.add(state, once.by, once.request, result.message if isinstance(result, Done) else "")
+    if once.call and isinstance(result, Done):
         state.ledger.answers[owner] = answers
         answers[once.call] = result.message
         _forget_an_answer(state.ledger.answers, once.role)
@@ -147,6 +149,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.MakeWay: upkeep.make_way,
     commands.Revoke: revocations.revoke,
     commands.HandOver: operations.hand_over,
+    commands.Note: audit.note,
     commands.Once: _once,
 }
 

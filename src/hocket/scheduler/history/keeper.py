@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from hocket.scheduler.core.jobs.admission import MOST_JOB_BYTES, has_room
 from hocket.scheduler.core.jobs.history import holes_after, unstored
+from hocket.scheduler.core.state.audit import last_full_reading
 from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, RegainHistory, Stored
 from hocket.scheduler.core.state.history_marks import Link, Reading
 from hocket.scheduler.core.state.job import Job
@@ -427,9 +428,10 @@ class Keeper:
         excess_bytes = state.finished_bytes - RECENT_BYTES
         is_lost = held.lacking and self._all_lack(held.lacking)
         old_s = -math.inf if is_lost else state.ledger.uptime_s - HISTORY_RECENT_S
-        for _, one in islice(unstored(state), RECORDS_A_ROUND):
+        pressing = last_full_reading(state.ledger.history)
+        for serial, one in islice(unstored(state), RECORDS_A_ROUND):
             uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
-            if uptime_s > old_s and excess_bytes <= 0:
+            if uptime_s > old_s and excess_bytes <= 0 and serial > pressing:
                 break
             excess_bytes -= one.size_bytes if isinstance(one, Job) else 0
             due.append(one)

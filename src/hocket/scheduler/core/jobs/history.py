@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.scheduler.core.jobs.admission import credible_date_s, is_history_behind
+from hocket.scheduler.core.state import audit
 from hocket.scheduler.core.state.commands import (
     Announced,
     GiveUpHistory,
@@ -169,13 +170,16 @@ def expire(state: State) -> None:
 
 
 def read_usage(state: State) -> None:
-    """At the first entry of each hour, before that has done anything."""
+    """Before the first entry of each hour does anything, or sooner for the audit log."""
     ledger, marks = state.ledger, state.ledger.history
     hour = int(ledger.at_s // READING_S)
-    if hour != marks.hour and ledger.uptime_s >= marks.unread_until_s:
+    if (
+        hour != marks.hour or audit.wants_a_reading(marks)
+    ) and ledger.uptime_s >= marks.unread_until_s:
         serial = last_serial(state) + 1
-        readings = marks.readings | {serial: _reading(state)}
-        ledger.history = replace(marks, hour=hour, readings=readings)
+        reading = replace(_reading(state), changes=marks.changes, changed_in=marks.changed_in)
+        marks = replace(marks, changes=(), changed_in=serial if marks.changes else marks.changed_in)
+        ledger.history = replace(marks, hour=hour, readings=marks.readings | {serial: reading})
 
 
 def put_off_reading(state: State) -> None:

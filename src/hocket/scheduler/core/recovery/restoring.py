@@ -24,6 +24,7 @@ from hocket.scheduler.core.jobs.arrays import hold_for_restore
 from hocket.scheduler.core.jobs.history import note_fork
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.servers.presence import disowned
+from hocket.scheduler.core.state import audit
 from hocket.scheduler.core.state.commands import Restored, Unlisted
 from hocket.scheduler.core.state.recovery import Gap
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder
@@ -35,6 +36,7 @@ FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken fo
 def begin_again(state: State, command: Restored) -> None:
     replaced_machines.doubt(state)
     note_fork(state)
+    audit.add(state, "", "", "The store was restored. The changes since its backup are forgotten.")
     late_evidence.forget_all(state)
     ledger, recovery = state.ledger, state.ledger.recovery
     beyond = max(1000 * command.at_s, ledger.next_job)

@@ -552,6 +552,12 @@ class HandOver(_Command, frozen=True):
     to: int
 
 
+class Note(_Command, frozen=True):
+    """Changes nothing. It puts in the audit log what is done without the log."""
+
+    what: str
+
+
 class Once(_Command, frozen=True):
     """Wraps a change so that it takes effect once, however often its request is retried.
 
@@ -559,9 +565,10 @@ class Once(_Command, frozen=True):
     """
 
     role: str  # answers are kept by role, so that users cannot push out those of operators
-    call: bytes  # a digest of the request, the same for all its retries
+    call: bytes | None  # a digest of the request, the same for all its retries, if it has a key
     command: "Command"
     by: str = ""  # and then by person, so that a flood pushes out only its sender's
+    request: str = ""  # as the audit log is to have it, if it is to
 
 
 Command = (
@@ -636,6 +643,7 @@ Command = (
     | MakeWay
     | Revoke
     | HandOver
+    | Note
     | Once
 )
 

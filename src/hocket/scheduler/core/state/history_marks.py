@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from hocket.model.api import JobState
+from hocket.model.audit import Change
 from hocket.scheduler.core.state.spent import Spent
 
 KEY_PERIODS = 4
@@ -44,12 +45,14 @@ class Link(Struct, frozen=True, array_like=True):
     chain: int = 0
 
 
-class Reading(Struct, frozen=True):
-    """All usage up to a moment, that of running jobs included."""
+class Reading(Struct, frozen=True, omit_defaults=True):
+    """All usage up to a moment, that of running jobs included. It also carries the `audit` log."""
 
     at_s: float
     uptime_s: float
     spent: dict[str, dict[str, Spent]]  # by user, then tenant
+    changes: tuple[Change, ...] = ()  # since the last reading, oldest first
+    changed_in: int = 0  # the serial of the last earlier reading that has any
 
 
 class Mark(Struct, frozen=True, array_like=True):
@@ -73,6 +76,8 @@ class HistoryMarks(Struct, frozen=True):
     forks: tuple[int, ...] = ()  # the last serial at each restore; other records once followed
     # The last record whose array's dropped elements may be missing from the marks, as under 0.3.
     uncounted: int | None = None  # none: the head
+    changes: tuple[Change, ...] = ()  # this and the next: for the next reading
+    changed_in: int = 0
 
     @property
     def head(self) -> Mark:
