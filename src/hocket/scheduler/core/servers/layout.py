@@ -75,6 +75,8 @@ def set_pods(state: State, command: commands.SetPods) -> Done:
 
 def _move_to_pods(state: State, job: Job, before: Topology, after: Topology) -> None:
     """Tells a job's agents their pods, and drops the pins and detours that are numbered anew."""
+    if job.spec.part:  # its launches have the other parts' peers
+        state.changes.servers.update(job.placement.servers)
     if len({peer.rack for peer in job.latest.peers}) < 2:
         return
     rack_of = state.ledger.cluster.rack_of
