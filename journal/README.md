@@ -158,6 +158,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [entering-a-container](entering-a-container.md) | A job in a container keeps its signals, limits and steps. |
 | [a-container-for-a-step](a-container-for-a-step.md) | A step's container is kept by a child of the shim, so stops work in it. [Counting public scripts](counting-public-scripts.md) shows what is still refused. |
 | [apptainer](apptainer.md) | What a real Apptainer needed. |
+| [a-prolog-and-an-epilog](a-prolog-and-an-epilog.md) | A prolog runs on standby, and the next job waits for an epilog at the agent. |
 
 ## Broken hardware
 
@@ -219,6 +220,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [command-line-start-up](command-line-start-up.md) | Commands import only what they need. |
 | [one-wheel-with-extras](one-wheel-with-extras.md) | One wheel has an extra for each role. |
 | [operating-a-cluster](operating-a-cluster.md) | What an operator sees, at a bounded cost. |
+| [pmix-through-srun](pmix-through-srun.md) | The site's libpmix runs as a step on each node, and `srun` carries its exchanges. |
 | [dashboard](dashboard.md) | The dashboard is plain JavaScript over the same API. |
 | [dashboard-logs-and-outages](dashboard-logs-and-outages.md) | What the dashboard shows of long logs, silent servers and a lost quorum. |
 
