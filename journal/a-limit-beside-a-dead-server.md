@@ -24,8 +24,9 @@ The agent sends that ping at once. Job 2036's server would have missed the next 
 | Put an extension into force in two phases | It would also warn a server that is itself cut off, and prove what the ping only makes very likely. It needs a second round of orders, and a scheduler that dies between the two would end a job that runs on today. |
 
 **What was measured.** `tests/end_to_end/test_limit_beside_silence.py` cuts a real server off. Its two tests of a save failed before the change, and pass after it.
+With the guards above taken out, its other two tests both publish half a model. A first version cut the server off before its neighbour had ever probed it, and so failed on a busy machine. It now waits for those probes.
 
-**What still stands.** A server that is itself cut off at its limit kills such a trainer unwarned. So does a cancellation beside a server that is not fenced within the save limit.
+**What still stands.** A server that is itself cut off at its limit kills such a trainer unwarned. So does one whose peer died before the first probe, in the job's first second or so. So does a cancellation beside a server that is not fenced within the save limit.
 The ping's answer may come from a relay or replica that has lost the log in the last few seconds. Harm then needs an extension and a cut between the job's servers in those same seconds.
 
 ## Three smaller findings of those runs

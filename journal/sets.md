@@ -61,3 +61,4 @@ The one job lost much of that to its pause before a restart, which doubles when 
 ## What is not done
 
 A job's folder in memory does not outlive a restart in place. `/dev/shm` is private to a task, and keeping it needs an owner between attempts that is sure to wipe it.
+An agent could hold the folder open, which wipes it if the agent dies. But its pages stay charged to the old attempt's cgroup, so the next attempt could exceed its share, and a CPU job could be placed on memory that is in use. The cgroup would have to outlive the attempt too, and the planner count it. That is from reading, and nothing was built.
