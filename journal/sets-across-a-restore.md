@@ -24,3 +24,6 @@ All 216 cases are now in `tests/scheduler/core/test_sets_across_a_restore.py`. N
 - A held part that had run showed as cancelled when its set failed. It now fails.
 
 One of the 2,500 still differs: a component that had run out of time shows as cancelled, after its script was cancelled.
+
+The stream then caught a fault of the first mend, on seeds 8002, 10006, 11000 and 12013: a set that had never begun lost a part to a cancellation while it was held, and the rest began after their release.
+A cancellation now waits for the doubt to end. It calls the set off unless some attempt is found. The checker was not changed, and 80 fresh seeds of restores with sets pass.

@@ -106,3 +106,14 @@ def test_no_component_outlives_a_script_that_crashes_after_the_restore(moment):
     site.end("1", CRASH)
     assert not site.alive
     assert {site.state_of(job) for job in "12"} in ({"held"}, {"failed"})
+
+
+@pytest.mark.parametrize("kind", ["together", "apart"])
+def test_cancelling_a_part_calls_off_a_set_once_it_is_known_not_to_have_begun(kind):
+    site = Site()
+    site.do(submission(ONE, ONE, fail_apart=kind == "apart", key=new_key(0)))
+    site.restore(site.back_up(), away=range(4))
+    site.do(commands.Cancel("2", "alice"))
+    assert states(site) == ["held"] * 2
+    site.hear(0, 1, 2, 3)
+    assert states(site) == ["cancelled"] * 2

@@ -40,8 +40,9 @@ def settle(state: State) -> None:
         if job.is_finished or job.cancelled:
             _after_an_end(state, job)
         if any(map(_is_restored, parts.unfinished(state, job))):  # it may have missed an end
-            for other in filter(_has_ended_its_set, parts.of(state, job)):
-                _after_an_end(state, other)
+            for other in parts.of(state, job):
+                if other.starts_with and (other.is_finished or other.cancelled):
+                    _after_an_end(state, other)
         own = [it for it in parts.unfinished(state, job) if it.starts_with and _goes_on(it)]
         for each in own:  # this look serves them all
             changed.pop(each.id, None)
@@ -69,8 +70,13 @@ def _has_run(job: Job) -> bool:
 def _after_an_end(state: State, job: Job) -> None:
     others = [it for it in parts.unfinished(state, job) if it.id != job.id and _goes_on(it)]
     end = _end_of(job)
-    if _has_ended_its_set(job) or (end == "cancel" and _is_called_off(job, others)):
+    is_called_off = end == "cancel" and not _has_started(state, job, others)
+    if _has_ended_its_set(job) or (
+        is_called_off and not any(_is_in_doubt(state, it) for it in others)
+    ):
         _end(state, others, end, f"part {parts.label(job)} of its set {_DONE[end]}")
+        return
+    if is_called_off:  # unless an attempt is still found
         return
     for other in others:
         if other.starts_with > len(others):
@@ -92,15 +98,20 @@ def _has_ended_its_set(job: Job) -> bool:
     )
 
 
-def _is_called_off(cancelled: Job, others: list[Job]) -> bool:
-    """Whether the set had yet to start, which a restore may have left unknown."""
+def _has_started(state: State, cancelled: Job, others: list[Job]) -> bool:
+    """Whether the set had, when this part was cancelled. After a restore, any attempt shows it."""
     has_left = any(it.starts_with < cancelled.starts_with for it in others)  # as it was cancelled
-    return not (has_left or any(_has_begun(it) or _is_restored(it) for it in others))
+    found = parts.of(state, cancelled) if any(map(_is_restored, others)) else ()
+    return has_left or any(map(_has_begun, (*others, *found))) or any(map(_has_run, found))
+
+
+def _is_in_doubt(state: State, job: Job) -> bool:
+    return job.may_have_run and state.why_it_may_run(job.id) is not None
 
 
 def _end(state: State, own: list[Job], end: End, reason: str) -> None:
     for job in own:
-        if end != "cancel" and job.may_have_run and state.why_it_may_run(job.id):
+        if end != "cancel" and _is_in_doubt(state, job):
             continue  # until it is adopted, or known to run nowhere
         if end == "fail" and job.may_have_run and job.latest.held_end_s:
             lifecycle.finish(state, job, "fail", job.latest.held_end_s)

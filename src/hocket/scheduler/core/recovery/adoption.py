@@ -92,7 +92,7 @@ def advance(state: State) -> None:
 def _end_held(state: State, job_ids: Iterable[str]) -> None:
     """Ends those of these held jobs that had only to be known to run nowhere."""
     for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
-        if job.spec.part:  # its set may have ended while it was in doubt
+        if job.starts_with:  # its set may have ended while it was in doubt
             state.changes.parts[job.id] = None
         if job.cancelled:
             if not state.why_it_may_run(job.id):
