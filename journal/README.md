@@ -207,6 +207,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | --- | --- |
 | [slurm-s-commands](slurm-s-commands.md) | Batch scripts, submitit and Hydra run unchanged. |
 | [one-table-of-slurm-options](one-table-of-slurm-options.md) | One table says what becomes of each of Slurm's options. |
+| [a-guest-in-an-allocation](a-guest-in-an-allocation.md) | A site runs inside Slurm's allocations, and takes only Slurm's word for their end. |
 | [srun-has-a-deputy](srun-has-a-deputy.md) | A login node's `srun` has a deputy inside the job. |
 | [slurm-on-a-login-node](slurm-on-a-login-node.md) | Outside a job, `srun` only forwards to an `srun` on the job's first server. **Partly superseded** by [srun-has-a-deputy](srun-has-a-deputy.md). |
 | [comparing-with-the-newest-slurm](comparing-with-the-newest-slurm.md) | The tests compare with two releases of Slurm. |

@@ -136,6 +136,7 @@ def main() -> None:
     path = f"{sysconfig.get_path('scripts')}:{find_programs().etcd.parent}"
     root = shlex.quote(str(Path(__file__).parents[2]))
     script = f"""export PATH={shlex.quote(path)}:$PATH HOME=$PWD HOCKET_SITE=$PWD/site
+        mount -t tmpfs tmpfs /dev/shm
         PYTHONPATH={root} python -c 'from tests.guest.endings import on_the_login_node
 on_the_login_node({given.seed}, {given.endings})'"""
     (OLDEST if given.oldest else NEWEST).on_login_node(script, given.folder)

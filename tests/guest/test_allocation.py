@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.checks import nvidia
+from hocket.agent.executor.orders import agent_tags
+from hocket.agent.shim.tags import name_of
 from hocket.cli.main import run
 from hocket.client import Client
 from hocket.client.endpoint import Endpoint
-from hocket.guest import allocation, replicas
+from hocket.guest import allocation, replicas, runtime
 from hocket.guest.records import Claim, Records
 from hocket.guest.steward import pool_for
 from hocket.model.api import Problem
@@ -164,3 +166,14 @@ def test_what_a_guest_cannot_do_is_refused(tmp_path, node, capfd, line):
     replicas.admit_owner(records)
     assert run([*line.split(), f"--site={tmp_path}"]) == 1
     assert "a guest's site cannot" in capfd.readouterr().err
+
+
+def test_a_guest_deletes_what_a_killed_one_left_and_nothing_of_a_live_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(runtime, "SHARED_MEMORY", tmp_path)
+    (dead := tmp_path / "hocket-guest.dead").mkdir()
+    (dead / "keeper").touch()
+    runtime.note_agent(dead, data := tmp_path / "data")
+    (tmp_path / f"{name_of(agent_tags(data).start + 1)}.key").touch()
+    with runtime.runtime_folder() as first, runtime.runtime_folder() as second:
+        assert {*tmp_path.iterdir()} == {first, second}
+    assert not any(tmp_path.iterdir())

@@ -21,6 +21,7 @@ def test_a_guest_fences_on_slurms_word_alone_and_keeps_its_queue(tmp_path):
     }
     assert runs == {"moves": 2, "stays": 1, "waits": 1, "saves": 2}
     assert (tmp_path / "srun").read_text().endswith("/hocket\n")
+    assert not (tmp_path / "in-memory").read_text()
     left = (tmp_path / "processes").read_text()
     assert "slurmctld" in left
     assert not any(word in left for word in ("-m hocket", "hocket up", "/etcd ", "sleep 0.2"))

@@ -1,6 +1,7 @@
 # On the login node of a real Slurm: a guest's life, through three allocations.
 set -eu
 export HOCKET_SITE=$PWD/site HOME=$PWD
+mount -t tmpfs tmpfs /dev/shm
 trap 'tail -n 30 guest-*.out >&2' ERR
 await() {
     local deadline=$((SECONDS + 240))
@@ -40,4 +41,5 @@ third=$(guest n2) && await "up n2 up"
 hocket wait "$moves" && hocket wait "$saves"
 
 hocket down && await '[ -z "$(squeue -h)" ]'
+ls /dev/shm >in-memory
 ps -e -o args= >processes

@@ -4,11 +4,9 @@ They and all jobs descend from one reaper, so nothing outlives this process, how
 """
 
 import os
-import shutil
 import signal
 import sys
 import sysconfig
-import tempfile
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
@@ -19,10 +17,9 @@ from threading import Thread
 import psutil
 
 from hocket.agent.executor.guests import COMMANDS_VARIABLE
-from hocket.agent.executor.orders import agent_tags
-from hocket.agent.shim.tags import channel_path, name_glob
 from hocket.guest.allocation import Allocation, Node, claim_ports, survey
 from hocket.guest.records import Records, Term
+from hocket.guest.runtime import note_agent, runtime_folder
 from hocket.guest.steward import QUIET_S, Steward
 from hocket.lab.processes import is_alive, kill, send_signal
 from hocket.lab.reaper import Reaper
@@ -81,8 +78,7 @@ class Keeper:
         self._records, self._allocation, self._node, self._tell = records, allocation, node, tell
         first_port, claim = claim_ports()
         stack.enter_context(claim)
-        self._runtime = Path(tempfile.mkdtemp(prefix="hocket-guest.", dir="/dev/shm"))
-        stack.callback(self._clear_memory)
+        self._runtime = stack.enter_context(runtime_folder())
         numbers = ",".join(file.removeprefix("nvidia") for file in node.devices)
         self._agent_options = (
             *("--single-user", "--no-cgroups", f"--runtime={self._runtime}"),
@@ -125,9 +121,10 @@ class Keeper:
             if (term.allocation, host) == (self._allocation, self._node.name):
                 self._run(records.replica_folder(replica), "scheduler", f"--replica={replica}")
         if self._server is None:
-            self._server = records.server_of(self._allocation, self._node.name)
-        if self._server is None:
-            return None
+            if (server := records.server_of(self._allocation, self._node.name)) is None:
+                return None
+            note_agent(self._runtime, records.server_folder(server) / "data")
+            self._server = server
         folder = records.server_folder(self._server)
         return self._run(folder, "agent", f"--server={self._server}", *self._agent_options)
 
@@ -163,14 +160,6 @@ class Keeper:
             self._began_s = float("inf")
             advice = f"{self._records.site_folder} must be a folder that all nodes share"
             self._tell(f"{self._node.name} waits for its allocation's first node; {advice}.")
-
-    def _clear_memory(self) -> None:
-        shutil.rmtree(self._runtime, ignore_errors=True)
-        if self._server is not None:
-            tags = agent_tags(self._records.server_folder(self._server) / "data")
-            for path in channel_path(tags.start).parent.glob(f"{name_glob(tags)}*"):
-                shutil.rmtree(path, ignore_errors=True)
-                path.unlink(missing_ok=True)
 
 
 def _report_failure(work: Callable[[], None], to: Future[None]) -> None:
