@@ -14,6 +14,8 @@ We recorded what Slurm 26.05 prints for running, held and failed jobs, an array,
 | Give a subset, under Slurm's names and types | Chosen. A test checks that each path and type of ours is in the real answer to the same line. |
 | Fetch each job's details for `squeue` | No. It takes a request for each job. A list has what its rows have, and a named job has its command and files too. |
 
+For 25,000 jobs on 100,000 nodes, `squeue --json` takes 2.2 s of the client's processor and prints 90 MB. The table takes 0.24 s. Those are single runs on given rows.
+
 Rows gained a job's cores and memory on each server. *Eligible* has no record: it is derived from the uptime at which the job last entered the queue, so an outage meanwhile can make it late.
 
 ## Steps and signals
