@@ -38,6 +38,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [undoing-a-join](undoing-a-join.md) | A half-finished join can be undone, so it blocks no other member. |
 | [restoring-twice](restoring-twice.md) | A released job cannot run twice if one backup is restored again. |
 | [adopting-forgotten-jobs](adopting-forgotten-jobs.md) | A job that a restore forgot comes back from its sealed ticket, as an ordinary job. |
+| [sets-across-a-restore](sets-across-a-restore.md) | A restored part of a set may have begun, so its set's end passes it over until that is known. |
 | [what-a-restore-forgets](what-a-restore-forgets.md) | A release names a forgotten size, and no job leaves for the calendar by one replica's clock. **Partly superseded** by [every-clock-must-allow-it](every-clock-must-allow-it.md). |
 
 ## Scale
