@@ -32,3 +32,4 @@ The health check's runner kills its program with the agent. For a prolog that wo
 
 No fault of the product's. Three checkers took a withdrawal for a failed hook as an attempt that nobody had allowed, or a drained server as sound, and were told of the new cause.
 The random stream has hooks inside its feature `sick_servers`, since a further feature costs about 120 s of the tests' time. The fault run has `failing-hooks`.
+At first five of its ten tries saw no drain. Those were the five with a failure on server 0, which the run's own probe of the replicas keeps undraining.

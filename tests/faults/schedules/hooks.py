@@ -10,12 +10,13 @@ from tests.faults.schedules.scene import RESIDENT_GANG, Scene
 from tests.faults.schedules.settings import drain
 
 # A folder named for its kind and its job's width makes one run fail.
+# None fails on server 0, which `challenges` keeps undraining.
 HOOK = """
 cd "$(dirname "$0")"
 run="$1 $HOCKET_SERVER $HOCKET_JOB $HOCKET_ATTEMPT"
 echo "began $run" >>runs
 sleep 0.3
-if rmdir "$1-$SLURM_JOB_NUM_NODES" 2>/dev/null; then
+if [ "$HOCKET_SERVER" != 0 ] && rmdir "$1-$SLURM_JOB_NUM_NODES" 2>/dev/null; then
     : >>"failed-$HOCKET_SERVER"; echo "failed $run" >>runs; exit 1
 fi
 echo "passed $run" >>runs
