@@ -34,7 +34,8 @@ if mishap == ["leave"]:
     os._exit(0)
 if "train" in sys.argv and not Path("saved").exists():
     told = []
-    signal.signal(signal.SIGTERM, lambda *_: told.append(True))
+    for number in signal.SIGTERM, signal.SIGUSR1, signal.SIGHUP:
+        signal.signal(number, lambda *_: told.append(True))
     Path(f"training-{rank.value}").touch()
     while not total_of(len(told)):
         time.sleep(0.05)

@@ -79,6 +79,17 @@ def test_its_ranks_can_finalize_during_a_stop(client: Client) -> None:
     assert [stop.outcome for stop in client.status(job).stops] == ["saved"]
 
 
+@needs_mpi
+@pytest.mark.parametrize("name", ["USR1", "HUP"])
+def test_and_after_the_notice_of_their_time_limit(client: Client, name: str) -> None:
+    script = f"\n#SBATCH -N2 -G2 -t 60 --signal={name}@600\nsrun --mpi=pmix -n2 {PROGRAM} train\n"
+    job = submit(script)
+    eventually(lambda: len([*Path().glob("training-*")]) == 2)
+    client.update(job, time_limit_s=600.1)
+    assert not output(client, job)
+    assert Path("saved").exists()
+
+
 def test_fences_among_the_same_ranks_end_in_their_order() -> None:
     exchange = Exchange([[0, 2], [1], [3]])
     assert not [

@@ -8,8 +8,10 @@ from collections.abc import Callable, Container, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from queue import SimpleQueue
+from typing import get_args
 
 from hocket.client.steps import Output, Step, StepLost, StepSpec
+from hocket.model.batch import WarningSignal
 from hocket.model.errors import HocketError
 from hocket.site.slurm_commands import PYTHON_VARIABLE
 from hocket.slurm.layout import Task
@@ -27,8 +29,11 @@ from hocket.slurm.streams import say
 
 AT_ONCE = 32
 LAST_EXITS_S = 2.0  # as a job ends, a server's end may be heard of before its tasks'
+LAST_WRITES_S = 2.0  # a server whose input is not closed by then is killed by its shim
 
-_COMMAND = "/bin/sh", "-c", f'exec "${PYTHON_VARIABLE}" -EP -m hocket.slurm.pmix.server'
+# A job's warnings go to all its steps, and the tasks need their server while they save.
+_DEAF = f"trap '' {' '.join(name.removeprefix('SIG') for name in get_args(WarningSignal))}"
+_COMMAND = "/bin/sh", "-c", f'{_DEAF}; exec "${PYTHON_VARIABLE}" -EP -m hocket.slurm.pmix.server'
 
 
 class NoServer(HocketError):
@@ -47,7 +52,7 @@ class World:
         self._outboxes = [SimpleQueue[ToServer | None]() for _ in by_node]
         self._running = [{*own} for own in self._ranks]
         self._writers = threading.Semaphore(AT_ONCE)  # each has a copy of a whole fence
-        self._steps: list[Step] = []
+        self._steps: dict[Step, threading.Thread] = {}  # each with its writer
         self._kill, self._is_over = kill, False
 
     def open(
@@ -66,12 +71,13 @@ class World:
         spec = StepSpec(_COMMAND, {it: os.environ[it] for it in own}, workdir="/", input=True)
 
         def open_one(node: int) -> Future[Ready]:
-            self._steps.append(step := start(first := self._firsts[node], spec))
+            step = start(first := self._firsts[node], spec)
             self._outboxes[node].put(
                 Setup(namespace, hosts, self._ranks, node, first.part in as_root)
             )
             ready = Future[Ready]()
-            threading.Thread(target=self._write, args=[node, step], daemon=True).start()
+            self._steps[step] = threading.Thread(target=self._write, args=[node, step], daemon=True)
+            self._steps[step].start()
             threading.Thread(target=self._read, args=[node, step, ready], daemon=True).start()
             return ready
 
@@ -84,7 +90,11 @@ class World:
         self._outboxes[node].put(Exited(rank))
 
     def close(self) -> None:
-        self._is_over = True
+        self._is_over, until_s = True, time.monotonic() + LAST_WRITES_S
+        for outbox in self._outboxes:
+            outbox.put(None)
+        for writer in self._steps.values():
+            writer.join(until_s - time.monotonic())
         with ThreadPoolExecutor(AT_ONCE) as closers:
             list(closers.map(Step.close, self._steps))
 
@@ -123,7 +133,7 @@ class World:
             if not why or self._is_over:
                 return
             self._is_over = True
-        say(f"srun: error: {why}, so the step is killed")
+        say(f"srun: error: {why}, so the step is killed unless its job is ending")
         self._kill()
 
 
