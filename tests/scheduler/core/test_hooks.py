@@ -86,6 +86,18 @@ def test_a_job_cannot_drain_one_server_after_another(site):
     assert site.state.jobs[job].state == "queued"
 
 
+def test_one_attempt_that_fails_on_one_server_after_another_counts_once(site):
+    job = site.start(PAIR, 0, 1)
+    site.end_hooks(0, failure="no IMEX")
+    site.launch(job, 1, 2)
+    site.end_hooks(1, failure="no IMEX")
+    assert site.state.jobs[job].backoff.failed_prologs == 1
+    site.launch(job, 2, 3)
+    site.end_hooks(2, failure="no IMEX")  # that of the second attempt, which counts though late
+    assert site.state.jobs[job].backoff.failed_prologs == 2
+    assert site.state.jobs[job].state == "queued"
+
+
 @pytest.mark.parametrize(("end", "state"), [(OK, "succeeded"), (replace(OK, code=1), "failed")])
 @pytest.mark.parametrize("failure", ["", "a GPU is stuck"])
 def test_an_epilog_changes_no_outcome_and_the_next_job_waits_for_it(site, end, state, failure):

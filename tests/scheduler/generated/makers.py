@@ -333,8 +333,8 @@ class Makers:
         tasks = tuple(self._task(it) for it in launches if it.stop or it not in waiting)
         more = self._after_a_restore(server, tasks) if server.unheard else {}
         problem = one(*[""] * 40, "disk full", NOT_CHECKED_YET, f"{FAILED_CHECK}Xid 79")
-        refused = one("", *(it.job for it in launches))
-        hook = f"the prolog of job {refused} failed" if refused else "the epilog of a job failed"
+        refused = one(None, *((it.job, it.attempt) for it in launches))
+        hook = f"the prolog of job {refused[0]} failed" if refused else "the epilog of a job failed"
         problem = one(*[problem] * 60, hook)
         boot = one(*[server.incarnation or "boot"] * 40, f"boot{self._random.randrange(99)}")
         status = Status(
@@ -349,7 +349,7 @@ class Makers:
             incomplete=bool(problem) and one(False, False, False, True),
             machine=Machine(64, one(*[512.0] * 30, 256.0, 256.0, 16.0)),
             ready=ready,
-            refused_job=refused * (problem == hook),
+            refused=refused if problem == hook else None,
         )
         return number, 0, replace(status, **more), {}, 1, self._tickets(number, more)
 

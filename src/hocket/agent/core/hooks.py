@@ -45,10 +45,10 @@ class Hooks:
         return next(iter(self._failures.values()), "")
 
     @property
-    def refused_job(self) -> str:
-        """The job whose prolog is the `problem`, if it is one."""
+    def refused(self) -> tuple[str, int] | None:
+        """The job and attempt whose prolog is the `problem`, if it is one."""
         name = next(iter(self._failures), None)
-        return name.job if name and self._stages[name] == "refused" else ""
+        return (name.job, name.attempt) if name and self._stages[name] == "refused" else None
 
     def has_passed(self, name: TaskId) -> bool:
         return not self._enabled or self._stages.get(name) == "passed"

@@ -563,7 +563,7 @@ class AgentState:
         )
         if self.hooks.problem and not self._unaccounted:
             status = replace(status, problem=self.hooks.problem, check="hook")
-            status = replace(status, refused_job=self.hooks.refused_job)
+            status = replace(status, refused=self.hooks.refused)
         if not self.registered:
             status = self._with_tickets(status)
         if status == self._sent:

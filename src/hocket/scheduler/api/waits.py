@@ -29,7 +29,7 @@ def of_array(job: JobDetail) -> Iterator[str]:
         yield f"{held}, because {job.reason}."
         yield from _what_ends_it(job)
     elif "held" in counts:
-        yield "Those that are held were put on hold one by one, or by a restore."
+        yield "Those that are held were put on hold one by one, or by a restore or a prolog."
     if limit and "queued" in counts:
         yield f"At most {limit:,} of them run at once. The next joins the queue when one ends."
     yield f"`hocket jobs {job.job}` lists the elements, and `hocket why` takes any of them."

@@ -15,11 +15,13 @@ def take_out(state: State, number: int, status: Status) -> None:
     server, name = state.servers[number], state.server_name(number)
     if server.drained is None:
         state.put_server(number, replace(server, drained=status.problem))
+    refused_job, attempt = status.refused or ("", 0)
     for task in server.tasks:
         job = state.jobs[task.job]
         if job.state != "starting" or state.row_of(task).started:
             continue
-        if is_its_own := task.job == status.refused_job:
-            job = state.put_job(job.with_backoff(failed_prologs=job.backoff.failed_prologs + 1))
+        if (is_its_own := task.job == refused_job) and attempt > job.backoff.refused_attempt:
+            count = job.backoff.failed_prologs + 1
+            job = state.put_job(job.with_backoff(failed_prologs=count, refused_attempt=attempt))
         if is_its_own or job.latest.standby or (job.latest.width == 1 and not job.starts_with):
             tasks.withdraw(state, job, f"on {name}, {status.problem}")
