@@ -31,8 +31,9 @@ All are from emulated nodes on one machine of 32 cores, at a load of 47 to 130.
 | --- | --- | --- | --- | --- | --- |
 | 0 | newest | 13 | 505 | 26 | 0 |
 | 1 | 22.05 | 14 | 684 | 41 | 0 |
+| 2 | newest | 15 | 270 | 20 | 0 |
 
-Eight of the failed jobs never began: they were placed as their server died, and a fence cannot tell.
+Seed 2 ran at a load of up to 365. Of the first two runs' failed jobs, eight never began: they were placed as their server died, and a fence cannot tell.
 Two earlier runs gave no verdict, because the script counted ending allocations as live, and waited for ever.
 
 ## The trial
