@@ -15,6 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.shim.signals import GIVE_UP
+from hocket.agent.timeouts import FIRST_SURVEY_S
 from hocket.client import Client, JobSpec
 from hocket.client.errors import Refused
 from hocket.client.steps import StepSpec
@@ -312,8 +313,11 @@ def test_each_server_keeps_its_save_at_a_stop_and_at_the_end(lab, client, tmp_pa
     options = {"stoppable": True, "checkpoint": "run", "trainer": "train.py", "after_save": keep}
     (job := Pair(lab, client, tmp_path, script, **options)).await_training()
     client.requeue(job.id)
-    eventually(lambda: (it := client.status(job.id)).attempt == 2 and it.state == "running")
-    time.sleep(3)  # for each shim to see its trainer's variables
+    eventually(lambda: client.status(job.id).attempt == 2)
+    for mark in tmp_path.glob("training-*"):
+        mark.unlink()
+    job.await_training()
+    time.sleep(5 * FIRST_SURVEY_S)  # nothing shows when a shim has seen its trainer's variables
     (tmp_path / "go").touch()
     assert [stop.outcome for stop in job.end().stops] == ["saved"] and not job.has_published
     kept = {it.name[5:]: it.read_text() for it in tmp_path.glob("kept-*")}

@@ -16,6 +16,7 @@ class Timeline:
         self.now_s = 0.0
         self.random = random.Random(seed)
         self.failure: BaseException | None = None
+        self.early_s: dict[float, float] = {}  # by a date that other clocks gave: its error
         self._order = itertools.count()
         self._events: list[tuple[float, int, Loop, asyncio.Handle]] = []
 

@@ -57,6 +57,16 @@ class Network:
         return self.timeline.random.uniform(0, 4.0 if late else 0.003)
 
 
+class _WatchedPeers(Peers):
+    """A wrong clock is put right by the others' greetings, and so is slow by their delay."""
+
+    def dating(self, own_s: float):
+        dating = super().dating(own_s)
+        if dating.date_s != own_s:
+            self.timeline.early_s[dating.date_s] = START_S + self.timeline.now_s - dating.date_s
+        return dating
+
+
 class Node:
     """One life of a replica. Only its history outlasts it."""
 
@@ -85,7 +95,8 @@ class Node:
         self.loop.call_later(delay_s, arrive)
 
     async def _run(self, number: int, cluster: Cluster, client: StoreClient) -> None:
-        peers = Peers(number, REPLICAS, partial(self._send, number))
+        peers = _WatchedPeers(number, REPLICAS, partial(self._send, number))
+        peers.timeline = self._network.timeline
         nonce = self._network.timeline.random.getrandbits(61)
         disk = SimulatedDisk(self._network.platters[number], self._network.disk_delay_s)
         power, relays = self._network.power_of(number), self._network.relay_addresses
