@@ -4,9 +4,11 @@ import asyncio
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.agent.core.events import HookEnded, TaskId
-from hocket.agent.executor.hooks import HookCommands, HookRunner
+from hocket.agent.executor.devices import Devices, NvidiaGpus
+from hocket.agent.executor.hooks import HookCommands, HookRunner, hook_variables
 from hocket.cli.agent import hook_words
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
@@ -71,8 +73,17 @@ def test_each_runs_once_whatever_becomes_of_the_agent(tmp_path: Path) -> None:
 def test_how_a_prolog_ends(tmp_path: Path, script: str, failure: str) -> None:
     commands = HookCommands(["sh", "-c", script], timeout_s=0.1 if "sleep" in script else 600)
     heard, name = [], TaskId("1", 1)
-    asyncio.run(HookRunner(commands, tmp_path, None).run(name, "prolog", heard.append, launch()))
+    asyncio.run(
+        HookRunner(commands, tmp_path, None, Devices()).run(name, "prolog", heard.append, launch())
+    )
     assert heard == [HookEnded(name, failure)]
+
+
+def test_it_is_told_the_jobs_own_gpus_whatever_their_order(tmp_path: Path) -> None:
+    gpus = NvidiaGpus(tmp_path / "none", True, {})
+    gpus.uuid = "GPU-{}".format
+    told = hook_variables(replace(launch(), slots=(2, 3)), None, gpus)
+    assert (told["HOCKET_SLOTS"], told["CUDA_VISIBLE_DEVICES"]) == ("2,3", "GPU-2,GPU-3")
 
 
 def test_a_program_that_is_missing_is_refused_at_once() -> None:

@@ -267,7 +267,7 @@ def _health_check(
 def _hook_runner(commands: HookCommands, host: Host) -> HookRunner | None:
     folder = host.table.path.with_suffix(".hooks")
     if commands.prolog or commands.epilog:
-        return HookRunner(commands, folder, host.accounts)
+        return HookRunner(commands, folder, host.accounts, host.devices)
     shutil.rmtree(folder, ignore_errors=True)  # or a later agent would run stale epilogs
     return None
 

@@ -21,6 +21,7 @@ from pathlib import Path
 from hocket.agent.core.events import Event, Hook, HookEnded, TaskId
 from hocket.agent.executor.accounts import Accounts
 from hocket.agent.executor.batch import account_variables
+from hocket.agent.executor.devices import Devices
 from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.gate.job_servers import fits
 from hocket.model import hostlist
@@ -46,10 +47,12 @@ class HookCommands:
 
 
 class HookRunner:
-    def __init__(self, commands: HookCommands, folder: Path, accounts: Accounts | None) -> None:
+    def __init__(
+        self, commands: HookCommands, folder: Path, accounts: Accounts | None, devices: Devices
+    ) -> None:
         self._commands = commands
         self._folder = folder
-        self._accounts = accounts
+        self._accounts, self._devices = accounts, devices
 
     def found(self) -> dict[TaskId, Hook]:
         """The latest hook of each task whose epilog an earlier agent did not see to its end."""
@@ -83,7 +86,8 @@ class HookRunner:
         if launch:
             self.forget(name)
             folder.mkdir(0o700, parents=True)
-            (folder / "new").write_text(json.dumps(hook_variables(launch, self._accounts)))
+            variables = hook_variables(launch, self._accounts, self._devices)
+            (folder / "new").write_text(json.dumps(variables))
             (folder / "new").rename(folder / "variables")
         with (folder / hook).open("a+b", buffering=0) as result:
             fcntl.flock(result, fcntl.LOCK_EX)
@@ -116,17 +120,19 @@ class HookRunner:
             )
 
 
-def hook_variables(launch: Launch, accounts: Accounts | None) -> dict[str, str]:
+def hook_variables(launch: Launch, accounts: Accounts | None, devices: Devices) -> dict[str, str]:
     """Slurm's, and Hocket's own. A hook may run as root, so it gets none of the submitter's."""
     spec, here = launch.spec, launch.peers[launch.node_rank]
     hosts = hostlist.compress(peer.address for peer in launch.peers)
     array, index = split_id(launch.job)
     slots = ",".join(map(str, launch.accelerators))
+    gpus = ",".join(devices.uuid(slot) or str(slot) for slot in launch.accelerators)
     variables = {
         "HOCKET_JOB": launch.job,
         "HOCKET_ATTEMPT": launch.attempt,
         "HOCKET_SERVER": here.server,
-        **dict.fromkeys(["HOCKET_SLOTS", "SLURM_JOB_GPUS", "CUDA_VISIBLE_DEVICES"], slots),
+        **dict.fromkeys(["HOCKET_SLOTS", "SLURM_JOB_GPUS"], slots),
+        "CUDA_VISIBLE_DEVICES": gpus,  # slots need not be in the order of nvidia-smi
         **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], slurm_number(launch.job)),
         **dict.fromkeys(["SLURM_JOB_NODELIST", "SLURM_NODELIST"], hosts),
         "SLURM_JOB_NUM_NODES": len(launch.peers),
