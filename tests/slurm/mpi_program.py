@@ -30,6 +30,8 @@ mpi.MPI_Init(None, None)
 mpi.MPI_Comm_rank(WORLD, ctypes.byref(rank := ctypes.c_int()))
 if mishap == ["abort"]:
     mpi.MPI_Abort(WORLD, 7)
+if "abort" in sys.argv:
+    time.sleep(600)  # so that it cannot fail first, by finding the other gone
 if mishap == ["leave"]:
     os._exit(0)
 if "train" in sys.argv and not Path("saved").exists():

@@ -42,15 +42,17 @@ def test_the_tasks_of_each_step_make_one_world(client: Client) -> None:
 
 @needs_mpi
 @pytest.mark.parametrize(
-    ("mishap", "said"),
+    ("mishap", "said", "code"),
     [
-        ("abort", "task 1: Exited with exit code 7"),
-        ("leave", "task 0: Exited with exit code"),
-        ("absent", "task 1 has ended without MPI_Init"),
+        ("abort", "task 1: Exited with exit code 7", 7),
+        ("leave", "task 0: Exited with exit code", None),
+        ("absent", "task 1 has ended without MPI_Init", 137),
     ],
 )
-def test_no_task_waits_for_one_that_has_gone(client: Client, mishap: str, said: str) -> None:
-    lines = run(client, f"srun --mpi=pmix -n2 {PROGRAM} {mishap}", "failed")
+def test_no_task_waits_for_one_that_has_gone(client: Client, mishap, said, code) -> None:
+    job = submit(f"\n#SBATCH -N2 --gpus-per-node=8\nsrun --mpi=pmix -n2 {PROGRAM} {mishap}\n")
+    lines = output(client, job, "failed")
+    assert code in (None, client.status(job).exit_code), lines
     assert any(said in line for line in lines), lines
 
 
