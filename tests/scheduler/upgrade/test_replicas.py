@@ -49,10 +49,13 @@ def stored(log, entries=None):
     return values | {layout.HEAD_KEY: layout.head_value(starts[-1].epoch, starts[-1].position)}
 
 
-async def put(store, values):
-    writes = [Put(*each) for each in values.items()]
-    for first in range(0, len(writes), 100):
-        await store.transact([], writes[first : first + 100])
+async def put(store, values, present=()):
+    """Each batch moves the head to its last entry, or the member may be halted as damaged."""
+    new = [each for each in values.items() if each[0] not in (*present, layout.HEAD_KEY)]
+    for batch in (new[first : first + 100] for first in range(0, len(new), 100)):
+        last = layout.start_of_entry(*batch[-1])
+        head = Put(layout.HEAD_KEY, layout.head_value(last.epoch, last.position))
+        await store.transact([], [*(Put(*each) for each in batch), head])
 
 
 @pytest.mark.parametrize("number", [0, 3, 5, 7])
@@ -61,9 +64,9 @@ def test_a_real_store_opens_whole_though_the_old_leader_goes_on_writing(tmp_path
 
     async def story():
         async with running_members(tmp_path, count=1) as members:
-            await put(members.store, stored(old, entries=100))
+            await put(members.store, first := stored(old, entries=100))
             early = await follow(log := Log(members.new_client()))
-            await put(members.store, stored(old))
+            await put(members.store, stored(old), present=first)
             ledger = (await follow(log, early)).state.ledger
             shown = await asyncio.to_thread(views, early.state, old.history)
             assert not [*recordings.differences(shown, old.views)]
