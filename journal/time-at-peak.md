@@ -124,3 +124,8 @@ On one machine, a relay pays nothing for each agent's socket and TLS records, an
 `python -m bench.scale.relays_apart --storms` plays two storms on separate machines, so that the network can be slowed between them.
 
 It has run only with 300 servers on one machine. The question is open: it was to be asked once the figures above were met, and the time went on the run at 131,072.
+
+## The question for a machine of its own
+
+**Why are a third of the servers still not up a minute after a cold start, and why does a site of 131,072 never recover?**
+Small sites do not show it, and a full one needs 32 cores that run nothing else. One such machine answers it, with profiles and logs.
