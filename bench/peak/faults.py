@@ -18,6 +18,7 @@ PROBES_PER_S, JOBS_PER_S = 4, 20
 NOTICE_S = 2.0  # the load begins this long before a fault
 AFTERMATH_S = 10.0  # and goes on for at least this long
 STORE_BACK_S = 4.0
+COUNT_EVERY_S = 4.0
 
 
 async def cold(rig: PeakRig, table: Timetable) -> Figures:
@@ -38,11 +39,14 @@ async def storm(rig: PeakRig, table: Timetable) -> Figures:
 async def _start_all(rig: PeakRig, table: Timetable, name: str, epoch: int) -> Figures:
     observer, began_s, cap_s = rig.observer, time.time(), rig.cap_s
     rig.replicas.start()
+    counts: list[str] = []
+    counting = asyncio.create_task(_count_servers(rig, began_s, counts))
     async with rig.stream(PROBES_PER_S) as stream:
         await observer.until(
             lambda: len(observer.under_epoch_above(epoch)) >= rig.present and stream.starts(), cap_s
         )
         is_up = await rig.all_up_within(began_s + cap_s - time.time())
+    counting.cancel()
     acks_s = [call.answered_s for call in stream.calls if call.succeeded]
     starts_s, now_s = [at_s for _, at_s in stream.starts()], time.time()
     first_s = min(starts_s, default=now_s)
@@ -50,11 +54,19 @@ async def _start_all(rig: PeakRig, table: Timetable, name: str, epoch: int) -> F
         rig.pause_agents()
     back_s = dict(observer.under_epoch_above(epoch))
     await table.phase(name, began_s, back_s, rig.present, first_s)
+    table.note(f" thousands up, by second: {', '.join(counts)}")
     return {
         f"{name}_ack_s": figure(min(acks_s, default=now_s) - began_s, bool(acks_s)),
         f"{name}_start_s": figure(first_s - began_s, bool(starts_s)),
         f"{name}_all_up_s": figure(now_s - began_s, is_up),
     }
+
+
+async def _count_servers(rig: PeakRig, began_s: float, counts: list[str]) -> None:
+    while True:
+        up = (await rig.view()).servers.get("up", 0)
+        counts.append(f"{time.time() - began_s:.0f}: {up // 1000}")
+        await asyncio.sleep(COUNT_EVERY_S)
 
 
 async def failover(rig: PeakRig, table: Timetable) -> Figures:
