@@ -38,7 +38,7 @@ from hocket.scheduler.timeouts import REPORT_AGAIN_S, now_s
 PAGES_AT_ONCE = 4  # of kept ends after a restore, each of which takes the log about 15 ms
 REGISTRATIONS_AT_ONCE = 128
 REPORTS_AT_ONCE = 256
-RETURNS_AT_ONCE = 512
+RETURNS_AT_ONCE = 2048
 GANG_STEPS_AT_ONCE = 2048
 COMMAND_BYTES = 128 * 1024  # one that stands for several servers is split if it is larger
 

@@ -32,11 +32,19 @@ def own(command: Command) -> Raw:
     return Raw(msgpack.encode(Proposal(0, command)))
 
 
+_ROLL_CALLED = own(commands.RollCalled())
+
+
 class AfterAnOutage:
     def __init__(self) -> None:
         self.first: deque[Raw] = deque()  # what goes into the log before any other proposal
         self.call_the_roll: Callable[[Collection[int], float], RollCall]  # given by the replica
         self._roll_call: RollCall | None = None
+
+    @property
+    def is_marking(self) -> bool:
+        """Whether `first` has only a roll call's marks, which a next leader would make again."""
+        return bool(self.first) and self.first[-1] is _ROLL_CALLED
 
     def forget(self) -> None:
         self.first, self._roll_call = deque(), None
@@ -77,7 +85,7 @@ class AfterAnOutage:
             return True
         vouched, self._roll_call = self._roll_call.vouched, None
         absent = {n: state.attached[n].difference(vouched.get(n, ())) for n in _relays_in(state)}
-        self.first += (*_marks(absent, after), own(commands.RollCalled()))
+        self.first += (*_marks(absent, after), _ROLL_CALLED)
         return False
 
 

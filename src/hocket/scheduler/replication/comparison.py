@@ -28,6 +28,7 @@ from hocket.scheduler.core.state.snapshot import Checksum, Image
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower, Tail
 from hocket.scheduler.replication.peers import Peers
+from hocket.scheduler.rush import Rush
 from hocket.scheduler.timeouts import now_s
 
 logger = logging.getLogger(__name__)
@@ -69,8 +70,9 @@ class Sound(NamedTuple):
 
 class Comparison:
     def __init__(
-        self, log_follower: LogFollower, peers: Peers, diverged: Callable[[], None]
+        self, log_follower: LogFollower, peers: Peers, diverged: Callable[[], None], rush: Rush
     ) -> None:
+        self._rush = rush
         self._diverged = diverged
         self.divergences = 0
         self._log_follower = log_follower
@@ -141,9 +143,11 @@ class Comparison:
             self._diverge(check.image, f"its own index {check.wrong}")
 
     async def _keep_comparing(self) -> None:
-        digest = None
+        digest, latest_s = None, now_s() + timeouts.RUSH_AWAITED_S
         while True:
             sample, was_readable = await self._next_sample(), digest != UNREADABLE
+            if digest is None and self._rush.is_on and now_s() < latest_s:
+                continue  # most records are about to change, and would be hashed three times
             try:
                 await self._pace(self._digester.take(sample.image), "timely" if digest else "spare")
                 digest, checksum = self._digester.digest(), self._digester.checksum()

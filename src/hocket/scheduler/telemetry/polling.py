@@ -18,7 +18,7 @@ from hocket.scheduler.timeouts import COLLECTOR_ANSWER_S
 from hocket.site.containment import contained
 
 SUMMARIES_A_POLL = 2000  # from all collectors together
-EARLY_POLLS, EARLY_SUMMARIES = 60, 200  # a replica that has just started has its agents to take in
+SUMMARIES_IN_A_RUSH = 100
 # Polls are counted, not timed, since it may be this replica that was paused.
 MOST_UNANSWERED = 8
 POLLS_TO_SUCCEED = 240  # for others to take over the jobs of a collector that is gone
@@ -49,12 +49,11 @@ class Collectors:
         self._peers = peers
         self._take, self._retract = take, retract
         self._polled: dict[int, _Polled] = {}  # by holder
-        self._polls = 0
         self._gone: dict[int, int] = {}  # by life, the polls since it was last heard
         self._questions = Questions[Answer](nonce)
         self._inquiry = Inquiry(nonce, ())
 
-    def poll(self, planner: tuple[int, int] | None) -> None:
+    def poll(self, planner: tuple[int, int] | None, is_rushed: bool = False) -> None:
         me = self._peers.me
         holders = [*self.relays, *([me, *self._peers.others] if self.proxies else ())]
         live = tuple(
@@ -62,8 +61,7 @@ class Collectors:
             for holder, known in self._polled.items()
             if known.unanswered < MOST_UNANSWERED and holder in holders
         )
-        self._polls += 1
-        most = SUMMARIES_A_POLL if self._polls > EARLY_POLLS else EARLY_SUMMARIES
+        most = SUMMARIES_IN_A_RUSH if is_rushed else SUMMARIES_A_POLL
         most //= max(1, min(len(self.relays), len(live)) or len(live))
         for holder in holders:
             known = self._polled.get(holder) or _Polled(0)

@@ -51,7 +51,7 @@ class Index(ABC, Generic[Part]):
 
     async def renew_in_spare_time(self) -> None:
         """After a start, the log, the agents and the planner need the thread more."""
-        while not self.renew_some():
+        while self._replica.rush.is_on or not self.renew_some():
             is_busy = True
             while is_busy:
                 began_s, used_s = time.monotonic(), time.thread_time()
