@@ -22,6 +22,6 @@ class Rush:
     def is_on(self) -> bool:
         return self._calm_s > now_s() + LEAST_SERVERS / SERVERS_A_SECOND
 
-    def note(self, servers: int) -> None:
-        calm_s = max(self._calm_s, now_s()) + servers / SERVERS_A_SECOND
-        self._calm_s = min(calm_s, now_s() + RUSH_LINGERS_S)
+    def note(self, servers: int, at_s: float) -> None:
+        calm_s = max(self._calm_s, at_s) + servers / SERVERS_A_SECOND
+        self._calm_s = min(calm_s, at_s + RUSH_LINGERS_S)

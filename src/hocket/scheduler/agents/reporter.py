@@ -33,7 +33,8 @@ from hocket.scheduler.core.state.commands import (
 from hocket.scheduler.core.state.sealing import Keys
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import UNKNOWN, Proposals
-from hocket.scheduler.timeouts import REPORT_AGAIN_S, now_s
+from hocket.scheduler.rush import Rush
+from hocket.scheduler.timeouts import REPORT_AGAIN_IN_A_RUSH_S, REPORT_AGAIN_S, now_s
 
 PAGES_AT_ONCE = 4  # of kept ends after a restore, each of which takes the log about 15 ms
 REGISTRATIONS_AT_ONCE = 128
@@ -67,6 +68,7 @@ class Reporter:
         log_follower: LogFollower,
         proposals: Proposals,
         keys: Keys,
+        rush: Rush,
         loss_of: Callable[[str], float],
         reported: Callable[[Session, bool], None],
     ) -> None:
@@ -74,6 +76,7 @@ class Reporter:
         self._log_follower = log_follower
         self._proposals = proposals
         self._keys = keys
+        self._rush = rush
         self._loss_of = loss_of
         self._reported = reported
         self._pages, self._registrations = _Lane(PAGES_AT_ONCE), _Lane(REGISTRATIONS_AT_ONCE)
@@ -180,7 +183,8 @@ class Reporter:
         lane.room -= len(group)
         for news in group:
             news.session.reporting = news.session.has_reported = True
-        self._proposals.propose(command, REPORT_AGAIN_S).add_done_callback(over)
+        limit_s = REPORT_AGAIN_IN_A_RUSH_S if self._rush.is_on else REPORT_AGAIN_S
+        self._proposals.propose(command, limit_s).add_done_callback(over)
 
 
 def _attached(group: list[_News]) -> Attached:
