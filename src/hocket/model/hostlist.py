@@ -5,6 +5,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
+from operator import itemgetter
 
 MOST_NAMES = 131_072
 MOST_LETTERS = 128 * 1024 - len("SLURM_STEP_NODELIST=\0")  # that a variable can hold
@@ -34,7 +35,8 @@ def compress(names: Iterable[str]) -> str:
 
     Fewer programs can read `n[1-2].example.com`, so only a list too long for a variable has that.
     """
-    names = list(names)
+    if len(names := list(names)) == 1:  # as for most jobs
+        return names[0]
     text = ",".join(_parts(names))
     return text if len(text) <= MOST_LETTERS else _by_domain(text, names)
 
@@ -48,8 +50,11 @@ def _by_domain(text: str, names: Sequence[str]) -> str:
     """The names with a number before their domains in brackets too, if that beats their text."""
     if "." not in text:
         return text
-    by_domain = itertools.groupby((name.partition(".") for name in names), lambda it: it[1] + it[2])
-    parts = (part + domain for domain, some in by_domain for part in _parts(it[0] for it in some))
+    parts, split = list[str](), [name.partition(".") for name in names]
+    for (dot, domain), some in itertools.groupby(split, itemgetter(1, 2)):
+        hosts = [it[0] for it in some]
+        for part in _parts(hosts) if hosts[1:] else hosts:
+            parts.append(part + dot + domain)
     return min(text, ",".join(parts), key=len)
 
 

@@ -91,6 +91,29 @@ def test_after_an_outage_jobs_wait_for_the_relays_and_go_only_where_they_vouch(i
     assert {site.state.servers[n].found_silent_after for n in (1, 2, 3)} == {OUTAGE}
 
 
+@pytest.mark.parametrize("relays", [0, 2])
+def test_only_marks_that_a_next_leader_would_repeat_are_split(monkeypatch, relays: int) -> None:
+    monkeypatch.setattr("hocket.scheduler.replication.leadership.MARKS_BYTES", 1)
+    site = Driver()
+    for server in range(4):
+        holder = FIRST_RELAY + server if server < relays else server % 2
+        site.do(commands.Reported(server, holder, replace(ALIVE, address=f"host{server}")))
+
+    async def lead() -> list[int]:
+        (loop := asyncio.get_running_loop()).time = lambda: 0.0
+        begin(leadership := leader_of(site, {}), site)
+        silent = []
+        for now_s in 0.0, ROLL_CALL_S:
+            loop.time = partial(float, now_s)
+            while batch := leadership._take_batch():
+                site.do(*(msgpack.decode(raw, type=Proposal).command for raw in batch))
+                silent.append(len(site.state.silent))
+                assert silent[-1] == 4 or site.state.ledger.roll_due_after
+        return silent
+
+    assert asyncio.run(lead()) == ([2, 3, 4, 4] if relays else [4])
+
+
 def test_an_agent_that_leaves_with_a_report_under_way_is_detached_behind_it() -> None:
     site, inbox = Driver(), list[Command]()
     site.do(commands.Detached(0, (0,)))

@@ -1,0 +1,40 @@
+"""Work that nobody awaits makes way while servers change by the thousand, but not for ever."""
+
+import asyncio
+from contextlib import closing
+
+import pytest
+
+from hocket.scheduler import timeouts
+from hocket.scheduler.rush import Rush
+from tests.scheduler.simulation.world import World
+
+
+def seconds_of_rush(servers_a_second: list[int]) -> list[int]:
+    async def watch() -> list[int]:
+        rush, loop, found = Rush(), asyncio.get_running_loop(), []
+        for second, servers in enumerate(servers_a_second):
+            loop.time = lambda second=second: second
+            for _ in range(servers):
+                rush.note(1, second)
+            found += [second] * rush.is_on
+        return found
+
+    return asyncio.run(watch())
+
+
+def test_a_steady_trickle_is_no_rush() -> None:
+    assert seconds_of_rush([200] * 100) == []
+
+
+def test_a_rush_ends_soon_after_the_last_server_however_many_there_were() -> None:
+    assert seconds_of_rush([0, 20_000, 600, 600, 0, 0, 0, 0, 0]) == [1, 2, 3, 4, 5]
+
+
+def test_a_first_digest_waits_for_a_rush_but_not_for_ever(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Rush, "is_on", True)
+    monkeypatch.setattr(timeouts, "RUSH_AWAITED_S", 20.0)
+    with closing(World(0)) as world:
+        for until_s, has_digested in (19.0, False), (35.0, True):
+            world.timeline.run_until(until_s)
+            assert {bool(it.replica.peers.digests) for it in world.network.nodes} == {has_digested}
