@@ -1,27 +1,30 @@
-"""A set of servers or node ranks, as it goes into the log or over the network."""
+"""A set of servers or node ranks, as it goes into the log or over the network.
 
-import re
-from collections.abc import Collection, Iterator
+Its size follows how many it has, and not how far apart they lie: a few servers of a large site must
+not cost a bit for each of the others.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
-_SET_BIT = re.compile("1")
+WORD_BITS = 64
 
 
 class Bitmap(Struct, frozen=True, array_like=True, gc=False):
-    first: int = 0
-    bits: bytes = b""  # from `first` on, each byte's lowest first
+    words: tuple[tuple[int, int], ...] = ()  # those with any bit set, each after its place
 
     @classmethod
-    def of(cls, numbers: Collection[int]) -> "Bitmap":
-        if not numbers:
-            return cls()
-        bits = bytearray((max(numbers) - (first := min(numbers))) // 8 + 1)
+    def of(cls, numbers: Iterable[int]) -> "Bitmap":
+        words = defaultdict[int, int](int)
         for number in numbers:
-            bits[(number - first) >> 3] |= 1 << ((number - first) & 7)
-        return cls(first, bytes(bits))
+            words[number // WORD_BITS] |= 1 << number % WORD_BITS
+        return cls(tuple(sorted(words.items())))
 
     def __iter__(self) -> Iterator[int]:
         """In rising order."""
-        digits = format(int.from_bytes(self.bits, "little"), "b")[::-1]
-        return (self.first + found.start() for found in _SET_BIT.finditer(digits))
+        for place, word in self.words:
+            while word > 0:
+                yield place * WORD_BITS + (word & -word).bit_length() - 1
+                word &= word - 1

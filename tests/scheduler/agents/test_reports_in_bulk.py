@@ -6,6 +6,7 @@ from copy import deepcopy
 from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.api import Problem
@@ -200,6 +201,34 @@ def test_long_exits_are_split_among_commands(monkeypatch):
 @pytest.mark.parametrize("numbers", [[], [0], [7, 8, 9], [5, 131_071], range(3, 100_000, 12)])
 def test_a_bitmap_gives_back_its_numbers(numbers):
     assert list(Bitmap.of(set(numbers))) == list(numbers)
+
+
+def test_a_bitmap_is_small_however_far_apart_its_numbers_are():
+    assert len(msgpack.encode(Bitmap.of([5, 60_000, 131_071]))) < 50
+    assert len(msgpack.encode(Bitmap.of(range(16_384)))) < 4096
+
+
+def test_the_room_that_one_entry_frees_is_filled_by_one_command(monkeypatch):
+    monkeypatch.setattr(reporter, "RETURNS_AT_ONCE", 4)
+    site = gang()[0]
+    site.do(c.Detached(0, tuple(range(WIDTH))))
+
+    async def story():
+        replica = Replica(site)
+        for number in range(WIDTH):
+            await replica.hear({number: status_of(number)})
+        sizes = []
+        while entry := replica.pending:
+            replica.pending = []
+            sizes.append([len(list(command.servers)) for command, _ in entry])
+            for command, answer in entry:
+                answer.set_result(site.do(command))
+            for _ in range(2):
+                await asyncio.sleep(0)
+        assert sizes == [[1] * 4, [4], [4]]
+
+    run(story)
+    assert not site.state.silent
 
 
 def test_launches_that_share_their_common_part_are_as_if_each_were_made_alone(monkeypatch):

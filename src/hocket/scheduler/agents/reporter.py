@@ -178,7 +178,7 @@ class Reporter:
                 news.session.reporting = False
                 is_due = news.session.status is not news.status or isinstance(result, Problem)
                 self._reported(news.session, is_due and result is not UNKNOWN)
-            self._send(lane)
+            self._send_soon(lane)  # with the entry's other commands, or groups would only shrink
 
         lane.room -= len(group)
         for news in group:

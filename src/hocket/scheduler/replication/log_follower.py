@@ -213,8 +213,7 @@ class LogFollower:
         self.advanced_s += used_s  # the leader takes as long over it, and says nothing meanwhile
         replay_s = used_s + size_bytes / READ_BYTES_A_SECOND
         self.applied = Tail(self.applied.size_bytes + size_bytes, self.applied.replay_s + replay_s)
-        spent_bytes = len(data) if self.spare_bytes > 0 else 0  # or it is from a leader's reserve
-        self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - spent_bytes)
+        self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - len(data))
         self._changed(changes)
         return True
 
