@@ -171,6 +171,8 @@ class Reporter:
         return GangProgressed(part, reports, self._loss_of(task.job) if has_exits else 0.0)
 
     def _propose(self, lane: _Lane, group: Sequence[_News], command: Command) -> None:
+        in_bulk = lane in (self._returns, self._gang_steps)
+
         def over(outcome: asyncio.Future[Result]) -> None:
             lane.room += len(group)
             result = outcome.result()
@@ -178,12 +180,13 @@ class Reporter:
                 news.session.reporting = False
                 is_due = news.session.status is not news.status or isinstance(result, Problem)
                 self._reported(news.session, is_due and result is not UNKNOWN)
-            self._send_soon(lane)  # with the entry's other commands, or groups would only shrink
+            # With the room of the entry's other commands too, or groups could only shrink.
+            (self._send_soon if in_bulk else self._send)(lane)
 
         lane.room -= len(group)
         for news in group:
             news.session.reporting = news.session.has_reported = True
-        limit_s = REPORT_AGAIN_IN_A_RUSH_S if self._rush.is_on else REPORT_AGAIN_S
+        limit_s = REPORT_AGAIN_IN_A_RUSH_S if in_bulk and self._rush.is_on else REPORT_AGAIN_S
         self._proposals.propose(command, limit_s).add_done_callback(over)
 
 
