@@ -33,7 +33,7 @@ from hocket.scheduler.core.state.commands import (
 from hocket.scheduler.core.state.sealing import Keys
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import UNKNOWN, Proposals
-from hocket.scheduler.rush import Rush
+from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import REPORT_AGAIN_IN_A_RUSH_S, REPORT_AGAIN_S, now_s
 
 PAGES_AT_ONCE = 4  # of kept ends after a restore, each of which takes the log about 15 ms

@@ -28,7 +28,7 @@ from hocket.scheduler.core.state.snapshot import Checksum, Image
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower, Tail
 from hocket.scheduler.replication.peers import Peers
-from hocket.scheduler.rush import Rush
+from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import now_s
 
 logger = logging.getLogger(__name__)

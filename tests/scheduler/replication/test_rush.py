@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from hocket.scheduler import timeouts
-from hocket.scheduler.rush import Rush
+from hocket.scheduler.replication.rush import Rush
 from tests.scheduler.simulation.world import World
 
 
