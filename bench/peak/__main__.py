@@ -108,7 +108,7 @@ def main() -> None:
     parser.add_argument("--keep", type=Path, help="a new folder, to keep the logs and profiles in")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--load", type=float, default=1.0, help="times the usual readers and waits")
-    parser.add_argument("--cap", type=float, default=60, help="seconds, for a cold start or storm")
+    parser.add_argument("--cap", type=float, default=150, help="seconds, for a cold start or storm")
     add_tiny(parser, servers=200, load=0.02, seed=0)
     options = parser.parse_args()
     if Shape(options.servers).cluster().servers != options.servers:

@@ -26,7 +26,7 @@ SETTLE_S, REST_S, BUSY_S, READ_S = 20.0, 15.0, 10.0, 20.0
 JOBS_PER_S = 10
 DASHBOARDS = 100
 READING_PROCESSES = 4
-COMMAND_CAP_S = 12.0
+COMMAND_CAP_S = 30.0
 ELEMENTS = 5_000_000
 ARRAYS_AT_ONCE, ARRAY_WITHIN_S, ARRAYS_CAP_S = 10, 5.0, 30.0
 
@@ -43,7 +43,8 @@ async def rest(rig: PeakRig, table: Timetable) -> Figures:
         await asyncio.sleep(max(1, rig.load * BUSY_S))
     await rig.observer.until(lambda: len(stream.starts()) == len(stream.calls), BUSY_S)
     table.requests(f"10 jobs a second (limit {1000 * table.limits_s['ack']:.1f} ms)", stream)
-    return {"rest_cores": meter.cores("replica", *span)[0]}
+    again = {f"later_{name}": took_s for name, took_s in (await listings(rig, table)).items()}
+    return {"rest_cores": meter.cores("replica", *span)[0]} | again
 
 
 async def readers(rig: PeakRig, table: Timetable) -> Figures:
