@@ -23,6 +23,7 @@ from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.arrays import MOST_ELEMENTS
 
 SETTLE_S, REST_S, BUSY_S, READ_S = 20.0, 15.0, 10.0, 20.0
+LATER_S = 45.0  # by then a replica should have caught up with what a cold start put off
 JOBS_PER_S = 10
 DASHBOARDS = 100
 READING_PROCESSES = 4
@@ -43,8 +44,11 @@ async def rest(rig: PeakRig, table: Timetable) -> Figures:
         await asyncio.sleep(max(1, rig.load * BUSY_S))
     await rig.observer.until(lambda: len(stream.starts()) == len(stream.calls), BUSY_S)
     table.requests(f"10 jobs a second (limit {1000 * table.limits_s['ack']:.1f} ms)", stream)
-    again = {f"later_{name}": took_s for name, took_s in (await listings(rig, table)).items()}
-    return {"rest_cores": meter.cores("replica", *span)[0]} | again
+    figures: Figures = {"rest_cores": meter.cores("replica", *span)[0]}
+    await asyncio.sleep(rig.load * LATER_S)
+    later: Figures = {"rest_cores": meter.cores("replica", time.time() - REST_S, time.time())[0]}
+    later |= await listings(rig, table)
+    return figures | {f"later_{name}": value for name, value in later.items()}
 
 
 async def readers(rig: PeakRig, table: Timetable) -> Figures:
