@@ -99,6 +99,8 @@ def test_a_part_is_chosen_alone_by_a_filter_or_a_dependency(tmp_path: Path) -> N
         assert client.wait(first, DEADLINE_S).state == "succeeded"
         assert client.status(whole).state == "held"
         assert "other parts of its set are cancelled" in printed(f"hocket cancel {job}")
+        job = client.submit_set([replace(server, hold=True), server]).job
+        assert f"Set {job} is cancelled, with all of its parts" in printed(f"hocket cancel {job}")
 
         for cancel in "hocket cancel", "./scancel":
             job = client.submit_set([replace(server, name="unwanted"), server]).job

@@ -356,7 +356,8 @@ def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:
         advice = "start their agents, or switch them off and `hocket fence` them"
         yield Finding("warning", f"{silent} servers are silent; {advice}")
     if unregistered := counts.get("unregistered"):
-        yield Finding("warning", f"{unregistered} servers have never connected; start their agents")
+        servers = words.count(unregistered, "server")
+        yield Finding("warning", f"no agent has ever connected for {servers}; start one on each")
 
 
 def _credentials_in_use(servers: list[ServerView]) -> Iterator[Finding]:

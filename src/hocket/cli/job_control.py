@@ -213,13 +213,16 @@ def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str
 
 
 def _after_cancelling(job: JobSummary, state: StateFilter | None, by_number: bool) -> str:
+    is_whole_set = by_number and job.part and not (job.part.index or state)
+    if is_whole_set and (job.cancelled or job.state == "cancelled"):
+        return f"Set {job.job} is cancelled, with all of its parts that had not ended."
     if job.state == "cancelled":
         return f"Job {job.job} is cancelled."
     if job.cancelled:
         return f"Job {job.job} is cancelled, and its processes are being stopped."
     if job.array and state:
         return f"The elements of array {job.job} that were {state} are cancelled."
-    if by_number and job.part and not (job.part.index or state):
+    if is_whole_set:
         others = "Any other parts of its set are cancelled."
         return f"Job {job.label} {words.in_state(job.state)}. {others}"
     if job.state in FINISHED:

@@ -63,4 +63,6 @@ def read_options() -> dict[str, str]:
 
 
 if __name__ == "__main__":
-    sys.exit(obey(read_options()))
+    if "plug" not in (given := read_options()):  # not "off", since somebody may run its agent
+        sys.exit(f"{given.get('nodename')} was added after the lab began, and so has no plug")
+    sys.exit(obey(given))

@@ -204,6 +204,20 @@ def test_a_hold_on_any_part_keeps_the_set_and_costs_it_its_promise():
     assert states(site) == ["queued"] * 2
 
 
+def test_the_release_of_a_part_that_is_not_held_names_the_part_that_is():
+    (site := Driver()).do(submission(replace(ONE, hold=True), ONE))
+    told = site.do(commands.Release("2", "alice", by_user=True)).message
+    assert "job 1+1 is not held, but part 1+0 of its set is" in told
+    assert "`hocket release 1+0`" in told and states(site) == ["held", "queued"]
+
+
+def test_the_release_of_a_set_that_awaits_another_job_advises_no_release():
+    (site := Driver()).submit(ONE)
+    site.do(submission(replace(ONE, dependency="afterok:1"), ONE, key="set"))
+    told = site.do(commands.Release("3", "alice", by_user=True)).message
+    assert "part 2+0 of its set is, because it waits" in told and "hocket release" not in told
+
+
 def test_a_dependency_that_is_never_met_cancels_all_parts():
     (site := Driver()).submit(ONE)
     site.do(submission(replace(ONE, dependency="afterok:1"), ONE, key="set"))

@@ -101,6 +101,10 @@ def end_holds(state: State, job: Job, command: commands.Release) -> None:
         raise Refused("conflict", f"array {job.id} has no hold of its own; {advice}")
     if job.state == "held" and not job.holds:
         raise Refused("conflict", f"job {job.id} has no hold to release: {job.reason}")
+    if other := parts.held_up_by(state, job):
+        held = f"part {parts.label(other)} of its set is, because {other.reason}"
+        advice = f"; `hocket release {parts.label(other)}` ends that hold" * bool(other.holds)
+        raise Refused("conflict", f"job {parts.label(job)} is not held, but {held}{advice}")
     if job.state != "held":
         raise Refused("conflict", f"job {job.id} {words.in_state(job.state)}, and is not held")
     left = tuple(why for why in job.holds if why != "user") if command.by_user else ()
