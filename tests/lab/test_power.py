@@ -16,7 +16,8 @@ def test_a_server_that_was_added_later_is_said_to_have_no_plug_and_is_not_called
     lab = Lab(lab_cluster(1, 1), tmp_path / "site", loopback=True)
     try:
         enable_fencing(lab.site, lab.cluster, timeout_s=300)
-        assert (power := load_power(lab.site))
+        power = load_power(lab.site)
+        assert power
         with pytest.raises(PowerFailed, match=r"status: extra was added .* has no plug$"):
             asyncio.run(power.is_off("extra"))
     finally:
