@@ -36,6 +36,15 @@ All are from emulated nodes on one machine of 32 cores, at a load of 47 to 130.
 Seed 2 ran at a load of up to 365. Of the first two runs' failed jobs, eight never began: they were placed as their server died, and a fence cannot tell.
 Two earlier runs gave no verdict, because the script counted ending allocations as live, and waited for ever.
 
+## Wrong words from a real Slurm
+
+Under Slurm 26.05 the landlord's first form said `ended` of two steps that ran.
+
+- `squeue --steps` leaves out the steps of a job with `--stepmgr`. `scontrol show step` has them, but says "not found" both of a step that has ended
+  and of one whose first node's `slurmd` is dead. So only such a job's end counts.
+- `srun --jobid` does not set `SLURM_RESTART_COUNT`, so a step of a requeued job was named as one of its first run.
+  A steward now asks about its own allocation before it joins, which catches a mistaken `--landlord` too. If that question gets no answer, it joins.
+
 ## The trial
 
 Its first form credited untimed jobs with timing's gain. Two equal loops keep their turns after timing is switched off:

@@ -13,7 +13,9 @@ OWN_ROW = "9 RUNNING 0 9\n"
 def squeue(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path))
 
-    def answer(jobs, steps="", code=0):
+    def answer(jobs, steps="", code=0, shown="JobId=5 JobState=RUNNING"):
+        (tmp_path / "scontrol").write_text(f"#!/bin/sh\necho '{shown}'\n")
+        (tmp_path / "scontrol").chmod(0o700)
         (tmp_path / "squeue").write_text(
             f'#!/bin/sh\n[ -z "$SQUEUE_PARTITION" ] || exit 9\n'
             f"case $* in *--steps*) printf '{steps}';; *) printf '{jobs}';; esac\nexit {code}\n"
@@ -54,6 +56,8 @@ def test_slurms_word(squeue, monkeypatch, row, steps, is_over):
         ("8 RUNNING 0 8",),
         (OWN_ROW + "5 RUNN",),
         (OWN_ROW + "5 RUNNING 0 5", ""),
+        (OWN_ROW + "5 RUNNING 0 5", "9.0\n5.batch", 0, "JobId=5 StepMgrEnabled=Yes NumNodes=2"),
+        (OWN_ROW + "5 RUNNING 0 5", "9.0\n5.batch", 0, ""),
     ],
 )
 def test_a_failed_or_partial_list_is_no_word(squeue, answer):

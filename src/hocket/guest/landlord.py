@@ -84,22 +84,39 @@ def slurm_has_ended(asked: Step, own: Step) -> bool:
     steps = {row[0] for row in _squeue("--steps", "--format=%i")}
     if f"{jobs[own.job][2]}.{own.step}" not in steps:
         raise HocketError(f"squeue gave no list with this step, {own.job}.{own.step}")
-    return f"{shown_as}.{asked.step}" not in steps
+    if f"{shown_as}.{asked.step}" in steps:
+        return False
+    _check_steps_are_listed(asked.job)
+    return True
+
+
+def _check_steps_are_listed(job: str) -> None:
+    """With --stepmgr a node keeps them. If it is out of reach, even `scontrol` finds none."""
+    shown = _ask("scontrol", "--local", "show", "job", job).split()
+    if f"JobId={job}" not in shown:
+        raise HocketError(f"scontrol did not show the job {job}")
+    if "StepMgrEnabled=Yes" in shown:
+        raise HocketError(f"the job {job} manages its own steps, so only its end counts")
 
 
 def _squeue(*options: str) -> list[list[str]]:
+    text = _ask("squeue", "--noheader", "--all", "--local", f"--user={os.getuid()}", *options)
+    return [row.split() for row in text.splitlines() if row.strip()]
+
+
+def _ask(command: str, *options: str) -> str:
     """Slurm's own, though Hocket's may come first on the PATH. No variable may narrow its list."""
-    found = filter(None, (shutil.which("squeue", path=each) for each in os.get_exec_path()))
+    found = filter(None, (shutil.which(command, path=each) for each in os.get_exec_path()))
     outer = (it for it in found if Path(it).resolve().name not in ("hocket", "slurm-command"))
     if (program := next(outer, None)) is None:
-        raise HocketError("Slurm's squeue is not on the PATH")
-    narrowing = "SQUEUE_", "SLURM_CLUSTERS"
+        raise HocketError(f"Slurm's {command} is not on the PATH")
+    narrowing = "SQUEUE_", "SCONTROL_", "SLURM_CLUSTERS"
     variables = {name: it for name, it in os.environ.items() if not name.startswith(narrowing)}
-    line = [program, "--noheader", "--all", "--local", f"--user={os.getuid()}", *options]
+    line = [program, *options]
     done = subprocess.run(line, env=variables, capture_output=True, text=True, check=False)
     if done.returncode:
-        raise HocketError(done.stderr.strip() or f"squeue exited with {done.returncode}")
-    return [row.split() for row in done.stdout.splitlines() if row.strip()]
+        raise HocketError(done.stderr.strip() or f"{command} exited with {done.returncode}")
+    return done.stdout
 
 
 if __name__ == "__main__":

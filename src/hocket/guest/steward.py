@@ -9,7 +9,7 @@ import math
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -45,6 +45,7 @@ class Steward:
         self._admitted: set[str] = set()
 
     def run(self) -> None:
+        self._check_it_is_known_to_run()
         find_or_fetch_programs(self._tell)
         give_up_s = time.monotonic() + GATHER_S
         while len(self._nodes()) < self._allocation.nodes and time.monotonic() < give_up_s:
@@ -64,6 +65,15 @@ class Steward:
             with self._trying():
                 self._take_replicas(self._records.term())
         self._tell_of_waits()
+
+    def _check_it_is_known_to_run(self) -> None:
+        """Or another would fence its servers, and take its replicas, at the first silence."""
+        own, is_mistaken = self._allocation.name, False
+        with suppress(HocketError, OSError):
+            is_mistaken = landlord.has_ended(self._records.landlord(), own, own)
+        if is_mistaken:
+            cure = "in a requeued job of Slurm's, set SLURM_RESTART_COUNT as its script has it"
+            raise HocketError(f"the landlord says that this allocation, {own}, has ended; {cure}")
 
     def _nodes(self) -> list[Node]:
         return self._records.nodes(self._allocation.name)
@@ -152,6 +162,8 @@ class Steward:
                 self._obstacles.add(f"{node.name} is still a server of {claim.allocation}")
                 continue
             if records.server_of(own, node.name) != server.server:
+                if not records.is_made():  # a site that is made anew gives the number out again
+                    records.note_made()
                 issue(load_site(records.site_folder), [Identity.server(server.server)])
                 records.put_server(own, node.name, server.server)
             self._admitted.add(node.name)
