@@ -13,7 +13,7 @@ from hocket.lab.lab import Lab, lab_cluster
 from tests.end_to_end.test_peers import ONLOOKER, TRAIN, WRAPPED, Pair, paused
 from tests.waiting import eventually
 
-LIMIT_S = 20.0
+LIMIT_S = 40.0  # by then the job must have started and been cut off, even on a full machine
 SAVES = {"stoppable": True, "checkpoint": "run", "time_limit_s": LIMIT_S}
 ALONE = """import os, signal, time
 signal.signal(signal.SIGTERM, lambda *_: (open("saved-" + rank, "w"), os._exit(0)))

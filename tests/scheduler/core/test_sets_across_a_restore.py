@@ -117,3 +117,17 @@ def test_cancelling_a_part_calls_off_a_set_once_it_is_known_not_to_have_begun(ki
     assert states(site) == ["held"] * 2
     site.hear(0, 1, 2, 3)
     assert states(site) == ["cancelled"] * 2
+
+
+def test_a_held_part_that_had_crashed_fails_with_its_set_for_its_own_reason():
+    site = Site()
+    site.do(submission(*[replace(ONE, restarts=1)] * 2, key=new_key(0)))
+    place(site, (0,), (1,))
+    site.settle()
+    site.restore(site.back_up(), away=range(4))
+    site.hear(0)
+    site.end("1", CRASH)
+    assert site.state_of("1") == "held"
+    site.end("2", LIMIT)
+    site.hear(1, 2, 3)
+    assert states(site) == ["failed"] * 2 and "code 3" in site.state.jobs["1"].reason

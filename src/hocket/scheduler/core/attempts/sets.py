@@ -114,6 +114,7 @@ def _end(state: State, own: list[Job], end: End, reason: str) -> None:
         if end != "cancel" and _is_in_doubt(state, job):
             continue  # until it is adopted, or known to run nowhere
         if end == "fail" and job.may_have_run and job.latest.held_end_s:
+            job = replace(job, reason=job.latest.outcome.reason or reason)
             lifecycle.finish(state, job, "fail", job.latest.held_end_s)
         elif end == "cancel" or not _has_begun(job):
             lifecycle.cancel(state, job, reason)
