@@ -18,6 +18,7 @@ from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.indexes import Indexes
 from hocket.scheduler.api.link_views import LinkLoads
+from hocket.scheduler.core.machine import earlier_answer
 from hocket.scheduler.core.state.commands import Command, Once, Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.history import recall
@@ -125,14 +126,22 @@ class Call(Generic[Takes]):
 
     def once(self, command: Command, *part: str, audited_as: str = "") -> Command:
         """The command, such that retries that carry one idempotency key take effect once."""
-        digest = None
-        if key := self.request.headers.get(KEY_HEADER):
-            target = ascii((self.request.method, self.request.raw_path, key, *part))
-            call = json.encode((self.caller.name, target, self.input))
-            digest = blake2b(call, digest_size=16).digest()
+        digest = self._digest(*part)
         if not (digest or audited_as):
             return command
         return Once(self.caller.role, digest, command, self.caller.name, audited_as)
+
+    async def done_before(self) -> Done | None:
+        """For a change after which its own retry could not be made into a command."""
+        state = await self.replica.read()
+        return earlier_answer(state, self.caller.role, self.caller.name, self._digest())
+
+    def _digest(self, *part: str) -> bytes | None:
+        if not (key := self.request.headers.get(KEY_HEADER)):
+            return None
+        target = ascii((self.request.method, self.request.raw_path, key, *part))
+        call = json.encode((self.caller.name, target, self.input))
+        return blake2b(call, digest_size=16).digest()
 
     @property
     def in_words(self) -> str:

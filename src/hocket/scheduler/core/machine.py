@@ -51,12 +51,19 @@ DATE_SLACK_S = 1.0  # so that a date that was promised does not waver from one e
 ANSWERS_KEPT = 10_000  # for each role
 
 
+def earlier_answer(state: State, role: str, by: str, call: bytes | None) -> Done | None:
+    """If a try of this request has taken effect. See `commands.Once`."""
+    for owner in f"{role} {by}".rstrip(), role:
+        if call and call in (known := state.ledger.answers.get(owner, {})):
+            return Done(f"An earlier try did this: {known[call]}")
+    return None
+
+
 def _once(state: State, once: commands.Once) -> Result:
+    if earlier := earlier_answer(state, once.role, once.by, once.call):
+        return earlier
     owner = f"{once.role} {once.by}".rstrip()
     answers = state.ledger.answers.get(owner, {})
-    for known in answers, state.ledger.answers.get(once.role, {}):
-        if once.call and once.call in known:
-            return Done(f"An earlier try did this: {known[once.call]}")
     result = HANDLERS[type(once.command)](state, once.command)
     if once.request:
         audit.add(state, once.by, once.request, result.message if isinstance(result, Done) else "")
