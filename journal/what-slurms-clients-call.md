@@ -28,7 +28,18 @@ Rows gained a job's cores and memory on each server. *Eligible* has no record: i
 
 Under Slurm, `--full` also signals `srun`, which passes it on. We leave `srun` out, so that a task has each signal once.
 
+## A signal to end
+
+At first `scancel -s TERM` was only passed on, as under Slurm. A trainer saved and exited with 0, the job succeeded, and `afterok` jobs ran on half a model.
+
+| option | verdict |
+| --- | --- |
+| Take it for a cancellation | No. submitit sends `TERM` and then `USR2`, and expects a requeue. |
+| Record the task as *told to end* | No. The first server to leave would stop the others, which would have only their grace to save. |
+| Note it in the exit, and judge once all have left | Chosen. A stoppable job refuses such signals instead, since its script must not go on. |
+
 ## What went wrong
 
+- `--batch` and `--full` killed the `sleep` that stands in for the script of a heterogeneous job's later components, and so the whole job.
 - Slurm 22.05's `sacct` shows a job as completed before it has its requested resources, and then prints `16?` for `ReqMem`. Such fields are tested on given jobs, and not beside it.
 - `sacct --duplicates` has only evicted runs, since other attempts leave no times in a job's record.

@@ -60,6 +60,8 @@ def test_sacct_has_a_jobs_cores_memory_and_eligibility(lines, site):
     asked = "sacct -nP -S 2020-03-02 -o ReqMem,ReqCPUS,CPUTime,TimelimitRaw,Eligible"
     assert lines(asked) == ["100G|6|12:00:00|2|2020-03-02T02:00:00"]
     assert lines(f"{asked} --noconvert")[0].startswith("102400M|")
+    site.all_jobs.return_value = [replace(job, state="queued", fewest_servers=1)]
+    assert lines(asked)[0].startswith("50G|3|")
 
 
 def test_duplicates_are_the_evicted_runs_of_the_period(lines, site):

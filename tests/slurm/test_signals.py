@@ -111,3 +111,57 @@ def test_a_signal_that_cannot_be_sent_changes_nothing(client, commands):
     for options, words in refusals.items():
         assert (done := run(f"scancel {options}")).returncode == 1 and words in done.stderr
     assert client.status(job).state == "held"
+
+
+SAVER = "trap 'exit 0' TERM INT; echo saver:ready >>heard; while :; do sleep 0.1; done"
+
+
+@pytest.mark.parametrize("asked", ["TERM {}", "INT {}.0", "TERM --batch {}"])
+def test_a_job_that_leaves_well_on_a_signal_to_end_has_not_succeeded(client, listener, asked):
+    Path("saver.sh").write_text(SAVER)
+    job = submit("\n#SBATCH -N2 --gpus-per-node=1\ntrap 'exit 0' TERM\nsrun bash saver.sh & wait")
+    eventually(lambda: heard("ready") == {"saver": 2})
+    printed(f"scancel --signal {asked.format(job)}")
+    ended = client.wait(job)
+    assert ended.state == "failed" and f"scancel had sent it SIG{asked[:3]}" in ended.reason
+
+
+@pytest.mark.parametrize("by_itself", [False, True])
+def test_a_script_may_end_its_own_steps_and_go_on_after_one_that_was_killed(
+    client, listener, by_itself
+):
+    Path("saver.sh").write_text(SAVER if by_itself else "echo saver:ready >>heard; exec sleep 600")
+    own = "until [ -s heard ]; do sleep 0.1; done; scancel -s TERM $SLURM_JOB_ID\n" * by_itself
+    job = submit(f"\n#SBATCH -N1\nsrun bash saver.sh &\n{own}wait")
+    eventually(lambda: heard("ready"))
+    if not by_itself:
+        printed(f"scancel -s TERM {job}")
+    assert client.wait(job).state == "succeeded"
+
+
+def test_a_stoppable_job_is_told_to_end_only_by_a_stop_or_a_cancellation(client, listener):
+    command = "python", "listener.py", "plain"
+    job = client.submit(JobSpec(command, stoppable=True, warning_signal="SIGUSR1", grace_s=0)).job
+    eventually(lambda: heard("ready"))
+    for name in "USR1", "TERM":
+        assert "scontrol requeue" in run(f"scancel -s {name} {job}").stderr
+    printed(f"scancel -s USR2 {job}")
+    eventually(lambda: heard("USR2"))
+    assert not heard("USR1")
+
+
+def test_only_the_first_component_of_a_heterogeneous_job_has_a_script(client, listener):
+    Path("job.sh").write_text(
+        "#!/bin/bash\n#SBATCH --gpus=1\n#SBATCH hetjob\n#SBATCH --gpus=1\n"
+        "srun --het-group=1 python listener.py second &\nexec python listener.py script"
+    )
+    job = printed("sbatch --parsable job.sh").strip()
+    eventually(lambda: heard("ready") == {"script": 1, "second": 1})
+    rows = printed(f"scontrol -o show step {job}").splitlines()
+    assert [row.split()[0] for row in rows] == [f"StepId={job}+0.batch", f"StepId={job}+1.0"]
+    printed(f"scancel --batch -s USR1 {job} && scancel --full -s USR2 {job}")
+    eventually(lambda: heard("USR2") == {"script": 1, "second": 1})
+    printed(f"scancel -s ALRM {job}.0")
+    eventually(lambda: heard("ALRM") == {"second": 1})
+    assert (heard("USR1"), client.status(job).state) == ({"script": 1}, "running")
+    assert (done := run(f"scancel {job}.7")).returncode == 1 and "no running step" in done.stderr

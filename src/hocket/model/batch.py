@@ -14,6 +14,7 @@ CLUSTER_NAME = "hocket"
 KILL_WAIT_S = 30.0  # from SIGTERM to SIGKILL, for a job or a step, as in Slurm
 # Shown in place of a finished job's script, if no replica has a sound copy. If it is run, it fails.
 LOST_SCRIPT = "#!/bin/sh\necho 'The history has lost this script.' >&2\nexit 1\n"
+SERVING_SCRIPT = "#!/bin/sh\nexec sleep 2147483647\n"  # of a component that only serves steps
 UNSHOWN_SCRIPT = "#!/bin/sh\necho 'Too long: see scontrol write batch_script.' >&2\nexit 1\n"
 
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue

@@ -32,6 +32,7 @@ class SignalJob(ToStep, frozen=True):
     key: StepName  # requests that share one send one signal
     to: Receivers = "tasks"
     step: Position | None = None  # only the tasks of the srun with this number
+    from_inside: bool = False  # the job sends it itself, so what follows is by its own will
 
 
 class LocalStep(Struct, frozen=True):

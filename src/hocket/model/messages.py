@@ -393,6 +393,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     worker_signalled: bool = False  # it was tapped, and its launcher told of a death by a signal
     crowded: bool = False  # it is unstarted, since trainings there have its memory or its port
     requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`
+    signalled: Line = ""  # a signal to end, from a person, after which it exited with 0
     cut_short: (
         Literal[  # why its work may have ended against the job's will, whatever its code
             "told",  # it was still at work when it was told to end, or its server was shut down

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from hocket.client.logins import login_variables
-from hocket.model.batch import KILL_WAIT_S, OF_A_COMPONENT
+from hocket.model.batch import KILL_WAIT_S, OF_A_COMPONENT, SERVING_SCRIPT
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool, PoolView
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
@@ -29,7 +29,6 @@ from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
 RESTARTS = 3  # what --requeue allows, after servers are lost
 
-_SERVING = "#!/bin/sh\nexec sleep 2147483647\n"  # the script of a component that only serves steps
 _DESCRIBES_IT = re.compile(r"SLURM_(?!SUBMIT_|OPEN_MODE).*|HOCKET_GPUS_PER_NODE")
 
 _AS_THEY_ARE = {
@@ -144,7 +143,7 @@ def set_fields(
         return [first]
     if any("array" in options for options in every):
         raise HocketError("a heterogeneous job cannot be an array")
-    parts = [first, *(job_fields(_SERVING, command[:1], it, pools, tell) for it in every[1:])]
+    parts = [first, *(job_fields(SERVING_SCRIPT, command[:1], it, pools, tell) for it in every[1:])]
     for index, part in enumerate(parts):
         own = {name: it for name, it in part["env"].items() if _DESCRIBES_IT.fullmatch(name)}
         first["login_env"] |= {f"{name}{OF_A_COMPONENT}{index}": it for name, it in own.items()}

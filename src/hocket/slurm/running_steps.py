@@ -1,5 +1,6 @@
 """`scontrol show step` and `scancel --signal`, which ask the shims of running jobs."""
 
+import os
 import secrets
 import signal
 from collections.abc import Callable, Iterator, Sequence
@@ -10,7 +11,7 @@ from hocket.client import Client, OutcomeUnknown, Refused
 from hocket.client.several import for_each
 from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, JobDetail, JobQuery, JobSummary
-from hocket.model.batch import CLUSTER_NAME
+from hocket.model.batch import CLUSTER_NAME, SERVING_SCRIPT
 from hocket.model.errors import HocketError, complain
 from hocket.model.job_signals import (
     SERVERS_A_PAGE,
@@ -46,7 +47,8 @@ class Step(NamedTuple):
 def split(word: str) -> tuple[str, str]:
     """Reads 12, 12.0 or 12.batch."""
     job, dot, step = word.partition(".")
-    if dot and not (step == SCRIPT or (step.isascii() and step.isdecimal() and len(step) < 10)):
+    is_a_number = step.isascii() and step.isdecimal() and len(step) < 10
+    if dot and not (job and (step == SCRIPT or is_a_number)):
         raise HocketError(f"{word} is not a step such as 12.0 or 12.batch")
     return job, step
 
@@ -76,7 +78,8 @@ def _of(client: Client, summary: JobSummary) -> list[Step]:
     for rank, own in sorted(item for page in pages for item in page.by_node_rank.items()):
         for part in own:
             parts.setdefault(part.number, []).append((rank, part))
-    has_script = bool(job.spec.batch and not job.spec.interactive)
+    batch = job.spec.batch
+    has_script = bool(batch and batch.script != SERVING_SCRIPT and not job.spec.interactive)
     steps = [Step(job, SCRIPT, SCRIPT, job.started_s, 1, hosts[:1])] * has_script
     for number, its in sorted(parts.items()):
         started_s, tasks = min(it.started_s for _, it in its), sum(it.tasks for _, it in its)
@@ -141,9 +144,12 @@ def signal_each(
     wanted, key = signal_named(options.get("signal", "KILL")), secrets.token_hex(12)
     usual: Receivers = "all" if "full" in options else "script" if "batch" in options else "tasks"
     targets: dict[str, tuple[JobSummary | None, str]] = {}
+    named_steps: dict[str, set[str]] = {}  # with the targets that may have each
     for name in job_ids(names) if names else [""]:
         job, number = split(name)
         jobs = chosen([job] * bool(name))
+        if jobs and number.isdecimal() and "quiet" not in options:
+            named_steps[name] = {f"{it.label}.{number}" for it in jobs}
         arrays = {words.array_id(it) for it in jobs if it.state not in PENDING and "_" in it.job}
         for each in jobs:
             if not (each.state in PENDING and words.array_id(each) in arrays):
@@ -151,7 +157,8 @@ def signal_each(
         if name and not jobs and options.keys() <= {"signal", "full", "batch", "verbose"}:
             targets[name] = None, number
 
-    def send(name: str) -> None:
+    def send(name: str) -> str:
+        """Gives the name back if the signal has reached a step."""
         job, number = targets[name]
         if job is None or job.state in PENDING:
             raise Refused("conflict", f"job {split(name)[0]} is not running")
@@ -160,9 +167,20 @@ def signal_each(
 
         def page(rank: int) -> RunningSteps:
             own_key = key + number  # a job and its step may both be named
-            asked = SignalJob(wanted, own_key, to, step, attempt=job.attempt, node_rank=rank)
+            asked = SignalJob(
+                wanted, own_key, to, step, _is_own(job), attempt=job.attempt, node_rank=rank
+            )
             return client.call(routes.SIGNAL, asked, job=job.job)
 
-        _ask(job, page)
+        return name * any(it.by_node_rank for it in _ask(job, page))
 
-    list(for_each(list(targets), send))
+    reached = set(for_each(list(targets), send))
+    if missed := [name for name, its in named_steps.items() if its.isdisjoint(reached)]:
+        raise HocketError(f"there is no running step {missed[0]}")
+
+
+def _is_own(job: JobSummary) -> bool:
+    """Whether this command runs in that job, or in another part of its set."""
+    if job.part and job.part.first(job.job) == os.environ.get("HOCKET_SET"):
+        return True
+    return job.job == os.environ.get("HOCKET_JOB")

@@ -66,7 +66,9 @@ _FIELDS: dict[str, Callable[[JobSummary], object]] = {
     "TRESUsageInMax": lambda job: _of_gpus(job, "gres/gpumem={mib:.0f}M"),
 }
 _SIZES: dict[str, Callable[[JobSummary, bool], str]] = {  # which --noconvert leaves in MiB
-    "ReqMem": lambda job, converts: words.size(words.memory_mib(job) * job.servers, converts),
+    "ReqMem": lambda job, converts: words.size(
+        words.memory_mib(job) * (job.fewest_servers or job.servers), converts
+    ),
     "ReqTRES": words.resources,
     "AllocTRES": lambda job, converts: words.resources(job, converts) * bool(words.started_s(job)),
 }

@@ -44,6 +44,7 @@ EXITS = [
     Exit("lost"),
     Exit("lost", cut_short="told"),
     Exit("lost", save="too_late"),
+    replace(OK, signalled="SIGTERM"),
 ]
 PLAIN = JobSpec(("train",), time_limit_s=1000, restarts=1)
 SCRIPT = replace(PLAIN, batch=Batch("srun train", only_if_lost=True, requeue=True))
@@ -130,6 +131,18 @@ def test_so_have_any_more(kind, moment, ends, data):
 def test_the_documents_have_the_same_rules():
     page = (Path(__file__).parents[3] / "docs/outcomes.md").read_text()
     assert re.findall(r"^\| \*\*([a-z ]+)\*\*", page, re.MULTILINE) == [name for name, _ in RULES]
+
+
+def test_a_signal_to_end_fails_a_job_only_once_every_server_has_had_time_to_save():
+    site = Driver()
+    site.place(job := site.submit(JobSpec(("train",), 16)), 0, 1)
+    site.ready(job, 0, 1)
+    for server in 0, 1:
+        site.report(server, job)
+    site.report(1, job, replace(OK, signalled="SIGTERM"))
+    assert site.state.jobs[job].state == "running"
+    site.report(0, job, OK)
+    assert site.state.jobs[job].state == "failed" and "SIGTERM" in site.state.jobs[job].reason
 
 
 def test_a_script_has_not_succeeded_if_a_step_that_it_awaited_was_cut_short():

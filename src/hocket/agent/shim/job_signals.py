@@ -9,6 +9,7 @@ from hocket.agent.shim.launcher import past_launcher
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.process_tree import Process, read_process
 from hocket.agent.shim.step import SIGNAL_KEYS_KEPT, Step, below
+from hocket.agent.shim.step_process import StepProcess
 from hocket.site.prctl import STEP_CLIENT_TITLE
 
 EVERY_STEP = "*"
@@ -23,6 +24,15 @@ class JobSignals:
         self._has_script = has_script
         self._answers = deque[tuple[str, Json]](maxlen=SIGNAL_KEYS_KEPT)
         self._lock = threading.Lock()
+        self._told_command = ""  # the signal by which a person asked it to end
+        self._told_tasks: dict[int, tuple[StepProcess, str]] = {}  # likewise, by `id`
+
+    @property
+    def left_on(self) -> str:
+        """A signal to end, if an exit code of 0 may be only the answer to that."""
+        with self._lock:
+            left_well = (name for task, name in self._told_tasks.values() if task.code == 0)
+            return self._told_command or next(left_well, "")
 
     def earlier_answer(self, body: Json) -> Json | None:
         with self._lock:
@@ -31,13 +41,19 @@ class JobSignals:
     def send(self, body: Json, steps: list[Step]) -> Json:
         number, to, only = signal.Signals[body["signal"]], body.get("to", "tasks"), body.get("step")
         steps = [step for step in steps if to != "script" and only in (None, step.holder)]
+        is_for_the_command = only is None and (to != "tasks" or not self._has_script)
         with self._lock:
             if answer := dict(self._answers).get(key := str(body["key"])[:_MOST_LETTERS]):
                 return answer
             self._answers.append((key, answer := listed(steps)))
+            if body.get("ends"):
+                tasks = (task for step in steps for task in step.running)
+                self._told_tasks |= {id(task): (task, number.name) for task in tasks}
+                if is_for_the_command and self.command:
+                    self._told_command = number.name
         for step in steps:
             (step.signal_tree if number == signal.SIGKILL else step.signal)(number)
-        if only is None and (to != "tasks" or not self._has_script):
+        if is_for_the_command:
             for process in self._of_the_command(with_children=to != "script"):
                 process.send(number)
         return answer

@@ -30,6 +30,7 @@ class Circumstances(TypedDict, total=False):
     ended_by: int
     left_steps: bool
     requeue: bool
+    signalled: str
 
 
 class LostOutput(TypedDict, total=False):

@@ -2,10 +2,11 @@
 
 import asyncio
 
-from msgspec import json
+from msgspec import json, to_builtins
 
 from hocket.model import routes, steps
 from hocket.model.api import Problem
+from hocket.model.batch import SERVING_SCRIPT
 from hocket.model.job_signals import (
     EVERY_STEP,
     SERVERS_A_PAGE,
@@ -18,6 +19,7 @@ from hocket.model.messages import AskStep, StepVerb
 from hocket.model.words import listing
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.core.state.commands import Note, Refused
+from hocket.scheduler.core.state.job import Job
 
 handlers = Handlers()
 
@@ -32,14 +34,33 @@ async def signal(call: Call[SignalJob]) -> RunningSteps:
     return await _ask_all(call, "signal")
 
 
+def _for_shims(job: Job, asked: SignalJob) -> bytes | None:
+    """None if it is for nobody."""
+    spec, to = job.spec, asked.to
+    ends = asked.signal in ("SIGTERM", "SIGINT", spec.warning_signal) and not asked.from_inside
+    if ends and spec.stoppable:
+        raise Refused(
+            "conflict",
+            f"job {job.id} is stoppable, and after {asked.signal} its script could go on with half "
+            "a model; to have it save, use `scontrol requeue` or plain `scancel`",
+        )
+    if spec.batch and spec.batch.script == SERVING_SCRIPT:  # which any signal would end
+        if to == "script":
+            return None
+        to = "tasks"
+    return json.encode(to_builtins(asked) | {"to": to, "ends": ends})
+
+
 async def _ask_all(call: Call[StepQuery] | Call[SignalJob], verb: StepVerb) -> RunningSteps:
     job, state, first = await call.single_job(), call.replica.state, call.input.node_rank
     attempt = job.attempt if call.input.attempt is None else call.input.attempt
     if attempt != job.attempt or not job.is_placed:
         raise Refused("conflict", f"attempt {attempt} of job {job.id} is not running")
-    if verb == "signal" and job.user != call.caller.name and not first:
+    body = _for_shims(job, call.input) if isinstance(call.input, SignalJob) else b"{}"
+    if body is None:
+        return RunningSteps({}, [])
+    if verb == "signal" and job.user != call.caller.name:
         await call.change(Note(f"Job {job.id} of {job.user} is to be signalled."))
-    body = json.encode(call.input)
     question = AskStep(0, job.id, job.attempt, job.user, job.key, verb, EVERY_STEP, body)
 
     async def ask(server: int) -> LocalSteps | Problem:

@@ -354,6 +354,15 @@ def _told_to_end(evidence: Evidence) -> Outcome | None:
     return Outcome("failure", evidence.in_words(task), task.code) if task else None
 
 
+def _left_on_a_signal(evidence: Evidence) -> Outcome | None:
+    """Only once all have left, since a stop would cut the saves on other servers short."""
+    signalled = (task for task in evidence.tasks if task.exit.signalled)
+    if not (evidence.has_finished and (task := min(signalled, key=_precedence, default=None))):
+        return None
+    reason = f"it exited with 0 after scancel had sent it {task.exit.signalled}"
+    return Outcome("failure", f"{reason}, so it may not have finished")
+
+
 def _failure_of(evidence: Evidence, task: EndedTask) -> Outcome:
     return Outcome("failure", evidence.in_words(task), task.code, avoid=task.row.server)
 
@@ -379,4 +388,5 @@ RULES: list[tuple[str, Rule]] = [
     ("exit forgotten", _forgotten),
     ("not started", _unstarted),
     ("told to end", _told_to_end),
+    ("left on a signal", _left_on_a_signal),
 ]
