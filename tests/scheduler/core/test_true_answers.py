@@ -187,6 +187,7 @@ def test_a_job_that_leaves_for_the_history_as_it_is_cancelled_is_still_found(sit
     replica = Mock(state=site.state, restored_s=0)
     replica.write = AsyncMock(side_effect=partial(job_control.cancel, site.state))
     call = Mock(replica=replica, job=AsyncMock(return_value=running), input=Cancellation())
+    call.once = lambda command, *_, **__: command
     with patch.object(recall, "find", AsyncMock(return_value=ended)):
         assert asyncio.run(cancel(call)).state == "succeeded"
 
