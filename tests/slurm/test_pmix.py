@@ -50,9 +50,9 @@ def test_the_tasks_of_each_step_make_one_world(client: Client) -> None:
     ],
 )
 def test_no_task_waits_for_one_that_has_gone(client: Client, mishap, said, code) -> None:
-    job = submit(f"\n#SBATCH -N2 --gpus-per-node=8\nsrun --mpi=pmix -n2 {PROGRAM} {mishap}\n")
-    lines = output(client, job, "failed")
-    assert code in (None, client.status(job).exit_code), lines
+    lines = run(client, f"srun --mpi=pmix -n2 {PROGRAM} {mishap} || echo code $?")
+    (given,) = (int(line.split()[1]) for line in lines if line.startswith("code "))
+    assert code in (None, given), lines
     assert any(said in line for line in lines), lines
 
 
