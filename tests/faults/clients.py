@@ -3,6 +3,7 @@
 import shlex
 import sys
 import time
+import zlib
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -217,8 +218,10 @@ def _srun(command: str) -> str:
 
 
 def _as_script(spec: JobSpec, script: str) -> JobSpec:
+    """Half of them are long."""
+    script += PADDING * (zlib.crc32(repr(spec).encode()) % 2)
     return msgspec.structs.replace(
-        spec, command=("script",), process_per="job", batch=Batch(script + PADDING)
+        spec, command=("script",), process_per="job", batch=Batch(script)
     )
 
 

@@ -47,7 +47,7 @@ class Charges:
         ] = {}  # sizes, booked after a restore with no record
         self._entries_s = 0.0, 0.0  # when the last two were written
         self._has_true_dates = True
-        self._early_s = 0.0  # the most by which a date was, since its leader's clock was wrong
+        self._early_s: dict[float, float] = {}  # by when an entry was written: its date's error
 
     def began(self, server, launch) -> None:
         life = self._life(server, launch.job, launch.attempt)
@@ -62,7 +62,8 @@ class Charges:
         self._entries_s = earliest_s, latest_s = self._entries_s[1], self._timeline.now_s
         is_true = earliest_s - ROUNDING_S <= entry.at_s - START_S <= latest_s + ROUNDING_S
         self._has_true_dates &= is_true
-        self._early_s = max(self._early_s, self._timeline.early_s.get(entry.at_s, 0.0))
+        if entry.at_s in self._timeline.early_s:
+            self._early_s[latest_s] = self._timeline.early_s[entry.at_s]
 
     def before(self, state) -> None:
         self._jobs = {job.id: job for job in state.placed()}
@@ -197,7 +198,8 @@ class Charges:
         ends_s = [life.ended_s for life in lives if life.began_s < math.inf]
         if job.finished_s and ends_s and self._has_true_dates:
             late_s = job.finished_s - START_S - max(ends_s)
-            is_late = late_s + self._early_s >= -ROUNDING_S
+            since_its_end = (error for at_s, error in self._early_s.items() if at_s >= max(ends_s))
+            is_late = late_s + max([0.0, *since_its_end]) >= -ROUNDING_S
             assert is_late, f"usage: job {job.id} ran on after the date of its end"
             if all(life.has_record and not life.was_cut_off for life in lives):
                 self._counts["dated ends"] += 1
