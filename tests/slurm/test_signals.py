@@ -165,3 +165,16 @@ def test_only_the_first_component_of_a_heterogeneous_job_has_a_script(client, li
     eventually(lambda: heard("ALRM") == {"second": 1})
     assert (heard("USR1"), client.status(job).state) == ({"script": 1}, "running")
     assert (done := run(f"scancel {job}.7")).returncode == 1 and "no running step" in done.stderr
+
+
+def test_a_later_component_is_not_told_to_end_behind_its_script_s_back(client, listener):
+    Path("saver.sh").write_text(SAVER)
+    Path("job.sh").write_text(
+        "#!/bin/bash\n#SBATCH --gpus=1\n#SBATCH hetjob\n#SBATCH --gpus=1\n"
+        "srun --het-group=1 bash saver.sh"
+    )
+    job = printed("sbatch --parsable job.sh").strip()
+    eventually(lambda: heard("ready"))
+    assert "later component" in run(f"scancel -s TERM {job}").stderr
+    printed(f"scancel --batch -s TERM {job}")
+    assert client.wait(job).state == "failed"

@@ -14,7 +14,6 @@ from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import calendar, commands
 from hocket.scheduler.core.state.tickets import MOST_KEEPERS
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.real_agents import Site
 from tests.scheduler.core.test_adoption import CRASH
 
@@ -137,15 +136,13 @@ def test_a_server_keeps_no_clear_secret_and_nothing_of_a_job_that_succeeded(site
     assert not site.agents[0].kept_ends.by_task[TaskId(job, 1)].submission
 
 
-@known_bug("its agent takes the exit for a success, and drops the submission")
 def test_one_that_left_on_a_signal_keeps_its_restart(site):
     backup = site.back_up()
     job = site.start(JobSpec(**LONG, accelerators=8, restarts=1), 0)
     site.end(job, Exit("exited", 0, signalled="SIGTERM"))
     assert site.state_of(job) == "queued"
     site.restore(backup)
-    with the_bug():
-        assert site.state_of(job) == "held"
+    assert site.state_of(job) == "held"
 
 
 def test_a_crash_with_no_restart_left_still_fails_it(site):

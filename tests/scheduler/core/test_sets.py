@@ -15,7 +15,6 @@ from hocket.model.pool import Pool
 from hocket.model.spec import Interactive, JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, WHOLE, Driver
 
 ONE, TWO = JobSpec(("train",), 8), JobSpec(("train",), 16)
@@ -163,15 +162,6 @@ def test_the_parts_that_serve_a_script_end_as_it_does(end, state):
     site.report(0, "1", end)
     site.report(1, "2", TOLD)
     assert states(site) == [state] * 2
-
-
-@known_bug("the script's part ends first, and only the other knows of the signal")
-def test_a_script_has_not_succeeded_if_its_step_in_another_part_left_on_a_signal():
-    site = running(SCRIPT, SCRIPT)
-    site.report(0, "1", OK)
-    site.report(1, "2", replace(TOLD, signalled="SIGTERM"))
-    with the_bug():
-        assert states(site) == ["failed"] * 2
 
 
 def test_a_requeued_script_brings_its_parts_back():

@@ -132,8 +132,9 @@ class _Task:
     @property
     def has_ended_its_job(self) -> bool:
         """If so the job will not run again. Of a job of several servers, no one of them knows."""
-        end = self.exit
-        return bool(end and end.is_success and not (end.cut_short or end.requeue or self.meeting))
+        if not ((end := self.exit) and end.is_success):
+            return False
+        return not (end.cut_short or end.requeue or end.signalled or self.meeting)
 
     def takes_papers(self, launch: Launch) -> bool:
         """Returns whether its ticket has changed."""

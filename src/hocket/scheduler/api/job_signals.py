@@ -47,6 +47,12 @@ def _for_shims(job: Job, asked: SignalJob) -> bytes | None:
     if spec.batch and spec.batch.script == SERVING_SCRIPT:  # which any signal would end
         if to == "script":
             return None
+        if ends:  # the script's own part would never learn why its step had left
+            raise Refused(
+                "conflict",
+                f"job {job.id} is a later component, and after {asked.signal} its script could "
+                "succeed with half a model; signal the script with --batch, or use plain `scancel`",
+            )
         to = "tasks"
     return json.encode(to_builtins(asked) | {"to": to, "ends": ends})
 
