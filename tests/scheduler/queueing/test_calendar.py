@@ -60,6 +60,16 @@ def started_h(site: Site, job: str) -> float:
     return round((site.started_s[job] - START_S) / HOUR_S, 1)
 
 
+def test_in_a_reservation_a_job_passes_on_servers_that_a_later_entry_closes_to_the_first(site):
+    own = {"reservation": "paper"}
+    reserve(site, "paper", 0, 8, servers="server[0-3]", users=("alice",))
+    submit(site, 1, 1, exclude="server[1-3]", **own)
+    reserve(site, "fans", 9, 8, servers="server[2-3]", maintenance=True)
+    first, passing = submit(site, 2, 12, **own), submit(site, 2, 4, **own)
+    assert site.state.jobs[first].state == "queued"
+    assert sorted(site.state.jobs[passing].placement.servers) == [2, 3]
+
+
 def test_short_jobs_pass_any_number_of_long_ones_which_start_after_the_window(site: Site) -> None:
     reserve(site, "tuesday", 1, 2, maintenance=True)
     site.do(commands.SetQuota("default", 32), commands.SetMaxDelay(0))

@@ -33,7 +33,7 @@ def contenders(
 ) -> Iterator[Request]:
     """Of these, which are in order."""
     has_first, hopeless_s = False, dict[object, float]()  # by kind, a lead that is too long
-    queues = defaultdict[str | None, _Backfill](lambda: _Backfill(slots, promises, now_s))
+    queues = defaultdict[str | None, _Backfill](lambda: _Backfill(slots, promises, calendar, now_s))
     for job in jobs:
         if slots.is_shut_out(job):
             if has_first or slots.is_choosy(job):
@@ -63,10 +63,10 @@ def contenders(
 class _Backfill:
     """Goes through one reservation's queue."""
 
-    def __init__(self, slots: Slots, promises: Promises, now_s: float) -> None:
+    def __init__(self, slots: Slots, promises: Promises, calendar: Calendar, now_s: float) -> None:
         self.short_of_quota: dict[str, float] = {}  # by tenant, when its first such job has room
         self._slots, self._promises, self._now_s = slots, promises, now_s
-        self._claimed = 0
+        self._calendar, self._claimed = calendar, 0
         self.sure_s: float | None = None  # when the first job that lacks room will have it
         self._awaited = frozenset[int]()  # all servers but those that it leaves, if it leaves any
 
@@ -80,14 +80,25 @@ class _Backfill:
         if self.sure_s is None:
             if not _has_room(job, self._claimed, slots):
                 self.sure_s = self._promises.sure_s(job, self._now_s)
-                if (job.exclude or job.too_small) and (left := slots.barred(job) - job.closed):
+                if left := self._left_by(job, self.sure_s):
                     self._awaited = frozenset(range(len(slots.rack_of))) - left
         elif self.would_delay(job, self.sure_s):
-            aside = replace(job, closed=self._awaited)
-            has_room = bool(self._awaited) and slots.has_room_for(aside.least)
-            return [aside] if has_room and job.closed <= self._awaited else []
+            if not (awaited := self._awaited):
+                return []
+            aside = replace(job, closed=awaited if job.closed <= awaited else awaited | job.closed)
+            return [aside] if slots.has_room_for(aside.least) else []
         self._claimed += job.accelerators
         return [job]
+
+    def _left_by(self, job: Request, sure_s: float) -> frozenset[int]:
+        """The servers that it excludes, and those that another entry closes until it has room."""
+        left = frozenset[int]()
+        if job.exclude or job.too_small:
+            left = self._slots.barred(job) - job.closed
+        if len(self._calendar.entries) > 1 and sure_s < math.inf:
+            brief = self._calendar.closed_to(replace(job, time_limit_s=1.0), self._now_s)
+            left |= (job.closed - brief) & self._calendar.closed_to(job, sure_s)
+        return left
 
 
 def _kind(job: Request) -> object:
