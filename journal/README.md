@@ -45,7 +45,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 
 | page | the decision |
 | --- | --- |
-| [time-at-peak](time-at-peak.md) | Where the time goes at 100,000 servers, beside its limits, and how 100,000 real agents fit on one machine. |
+| [time-at-peak](time-at-peak.md) | Where the time goes at 100,000 servers, beside its limits, why servers once returned so slowly, and how 100,000 real agents fit on one machine. |
 | [starting-at-peak](starting-at-peak.md) | Snapshots fall due by the time that the log takes to replay, and a briefing gets half of a busy thread. |
 | [cold-start](cold-start.md) | Why a store was slow to come back after a blackout. |
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |

@@ -3,7 +3,7 @@
 `bench/run peak` is the main job of the scheduler at full size: 100,000 servers in 200 pods, 12 relays, one job of 16,384 servers and about 145,000 of the usual mix.
 [The manual](../docs/scale.md) has its method and today's figures. This page has the tables that chose what to speed up, and how the benchmark came to be as it is.
 
-All runs were on a virtual machine with 32 threads of an AMD EPYC and 128 GiB, which ran nothing else.
+The tables of the final code are [at the end](#the-final-code). Unless a section says otherwise, runs were on a virtual machine with 32 threads of an AMD EPYC and 128 GiB, which ran nothing else.
 
 ## The limits
 
@@ -42,7 +42,7 @@ The machines did not wait: the one thread was busy in every phase, and the disk 
 **edabc1e3 has only its cold start.** It never recovered from that by itself. In an earlier run, half its servers were back after 132 s, and nothing had started after 200.
 The run in the table then ended on a garbled line of the profiler's, and there was no time for a third. Release 0.4, whose design is the same, stands in for it below.
 
-## At the round's end
+## Before servers' returns were mended
 
 ad0ef6bb (release 0.4) and c113c4fd ran in turn, three times each, with the same benchmark and no profiler. **Time limits cut five of the six runs short,** and 0.4's last two were given only some parts.
 So rows have one to three figures. The host was crowded during c113c4fd's second and third runs and 0.4's third: their processors waited 372, 99 and 235 s in all, against under 5 in the others.
@@ -123,9 +123,94 @@ On one machine, a relay pays nothing for each agent's socket and TLS records, an
 **Does a storm at 131,072 agents with real connections, all free to fall back to replicas at once, recover as quickly? And with the replicas 30 ms apart?**
 `python -m bench.scale.relays_apart --storms` plays two storms on separate machines, so that the network can be slowed between them.
 
-It has run only with 300 servers on one machine. The question is open: it was to be asked once the figures above were met, and the time went on the run at 131,072.
+It has run only with 300 servers on one machine. The question is open. It was to be asked once the figures on one machine were met, and the storm still misses its target there.
 
 ## The question for a machine of its own
 
 **Why are a third of the servers still not up a minute after a cold start, and why does a site of 131,072 never recover?**
 Small sites do not show it, and a full one needs 32 cores that run nothing else. One such machine answers it, with profiles and logs.
+
+That machine had 64 GiB, and its host took 5 to 30% of its processor time, which varied from run to run. All rows are single cold starts of one saved site, with 131,072 servers and 188,934 jobs.
+So compare the rates and the counts, and not the seconds.
+
+**The cause was the size of a bitmap.** A command for returning servers named them by one bit for each number from the first to the last. A relay's servers lie all over the site, so that was up to 16 KiB, however few they were.
+And they became ever fewer: the room that one command freed was filled at once, split among the relays, so groups could only shrink. In the end a command stood for about seven servers.
+The log allows a burst of 32 MB, and then 16 KiB an entry. The burst was gone in 30 s, at about 650 bytes a server. Reports then waited for longer than their 3 s, were proposed again, and queued behind their own copies.
+On a small site the same bitmaps are short, and so nothing showed there.
+
+| change, each on top of the last | servers that return in a second | outcome |
+| --- | --- | --- |
+| none (0dd64426) | about 450 | 85,872 not up at 150 s. The leader stood still over one entry that marked all servers, and its relays changed homes. |
+| b58fcf12: the first digest, the indexes and telemetry make way in a *rush*; the marks go into several entries; 2,048 returns at once | about 450 | 100,178 not up at 130 s, with the host at its worst (**worse**). The hourly reading of usage fell into it, and stalled the replicas until relays left. |
+| the same, and a ping does not judge again a status that awaits its turn | 1,100 | 79,523 not up at 120 s. The leader's queue grew to 5,198 proposals. |
+| c188a207: a reserve of 16 MB for a rush, and 10 s before a report is repeated | 1,400 to 2,400 | 64,226 not up at 120 s. The reserve lasted 12 s. **Undone,** but for the 10 s. |
+| 61e106fa: a bitmap keeps only its words that have bits, and an entry's room is filled at once | 3,500 to 5,000 | All but 61 were up at about 80 s, and the last at 102. The burst lost 0.5 MB, and no report waited. |
+
+The parts of the second row were not timed apart, nor was the last row without the second. In the profiles the first digest took 9% of the thread before and under 1% after.
+The indexes fell from 5 to 10% to under 1%, telemetry from 8 to 11% to under 2%, and the search for signs of life from 3% to under 1%.
+That work is only put off. So the minute after a cold start is busier than it was, and `squeue` is slow in it.
+
+**Wrong guesses.**
+
+- That agents' back-off, the pace of joins or the benchmark's own processes were at fault. Nine tenths of the agents had their orders while two thirds of the servers waited for the log.
+- That background work starved the log. The profile showed that work, and hid the cause: a leader that appends empty entries to earn bytes costs nothing. Counting the leader's queue and its spare bytes showed it.
+- That replaying the log had used up the burst. Hence the reserve. The burst was whole at the election.
+
+## The final code
+
+Three whole runs of 661eeeb1 at 100,000 servers on a quiet machine, and one at 131,072 on the crowded one, under the profiler. All four reached the checkers, with no violation, and none needed help.
+[The manual](../docs/scale.md#a-full-site) has their figures. Release 0.4 was not run again: it does not recover from this cold start by itself, and its figures are above.
+The benchmark now waits up to 150 s for a cold start and 30 s for a command, and rests 45 s longer before the wide restart.
+
+| servers | phase | took, s | limit | servers: 50%, 90%, last | computing, sending, disk, waiting | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | cold start | 34.5 | 12.1 | 35.1, 42.5, 44.8 | 76%, 8%, 0%; 6% relays, 6% the store, 3% the planner | They reached their relays at 18 s and the others at 8, and then queued for the thread. |
+| | | 32.8 | 12.1 | 34.0, 41.7, 44.4 | 77%, 6%, 0%; 9% relays, 5% the store, 2% the planner | The same. |
+| | | 33.2 | 12.1 | 34.5, 47.2, 53.4 | 71%, 5%, 0%; 9% the planner, 8% the store, 3% relays | The same. |
+| | storm | 26.4 | 5.2 | 16.0, 16.1, 16.3 | 85%, 8%, 0%; 7% others | There is no tail. For 10 s more the thread was 96% busy, and the planner 80%. |
+| | | 24.3 | 5.3 | 15.7, 15.8, 16.0 | 83%, 9%, 0%; 8% others | The same. |
+| | | 23.5 | 5.1 | 14.7, 14.7, 14.9 | 85%, 9%, 0%; 6% others | The same. |
+| | power's return | 6.0 | 2.1 | 3.5, 5.4, 6.0 | 96%, 1%, 0%; 3% others | They booted last, and queued for the thread. |
+| | | 6.6 | 2.1 | 3.7, 5.8, 6.2 | 95%, 2%, 0%; 3% others | The same. |
+| | | 5.6 | 2.1 | 3.0, 5.0, 5.6 | 94%, 2%, 0%; 4% others | The same. |
+| | wide restart | 8.0 | 1.7 | 7.1, 7.5, 8.0 | 77%, 5%, 0%; 7% the planner, 5% timers | Seven tenths were behind two relays. Nothing began between 2.1 and 6.8 s. |
+| | | 8.6 | 1.7 | 7.8, 8.4, 8.5 | 81%, 4%, 0%; 4% the planner, 4% for a core | The same, until 7.4 s. |
+| | | 7.5 | 1.7 | 6.8, 7.1, 7.5 | 76%, 4%, 0%; 6% the planner, 5% timers | The same, until 6.5 s. |
+| 131,072 | cold start | 60.6 | 12.0 | 63.1, 78.7, 84.8 | 65%, 5%, 0%; 15% for a core, 6% relays, 6% the store | They reached their relays at 25 s and the others at 12. |
+| | storm | 36.3 | 7.8 | 21.5, 21.7, 21.9 | 84%, 8%, 0%; 8% others | There is no tail. |
+| | power's return | 9.2 | 2.1 | 4.8, 7.8, 8.8 | 89%, 2%, 0%; 7% for a core | They booted last. |
+| | wide restart | 9.6 | 1.9 | 7.8, 8.5, 9.6 | 75%, 5%, 0%; 11% for a core | Half were behind two relays. |
+
+| typical and slowest 1%, ms | acknowledgement, three runs | start, three runs | 131,072: acknowledgement; start |
+| --- | --- | --- | --- |
+| 10 jobs a second, a minute after the cold start | 20, 87; 28, 69; 24, 78 | 83, 170; 101, 208; 84, 181 | 52, 151; 152, 424 |
+| with readers | 23, 140; 27, 220; 24, 121 | 73, 228; 80, 306; 69, 230 | 89, 384; 253, 1,449 |
+| across a failover | 22, 594; 29, 711; 21, 672 | 84, 1,222; 118, 1,704; 87, 1,932 | 43, 1,850; 151, 3,309 |
+| across the power cut | 28, 612; 29, 640; 21, 674 | 91, 3,474; 83, 2,749; 70, 1,889 | 50, 764; 201, 5,010 |
+
+The first row is **worse** than c113c4fd's, and so are `rest_cores` (0.63 to 0.69) and `operator_squeue_s` (14 to 15). That run had first had 100 s of help, in which it caught up.
+
+**At 12,000 servers** each ran once with seed 1, one after the other, on the crowded machine.
+
+| | 0.4 | 661eeeb1 |
+| --- | --- | --- |
+| `storm_s` | 16.6 | 9.9 |
+| `burst_s` | 2.11 | 1.74 |
+| `failover_s`, killed; paused | 1.79; 1.43 | 0.72; **1.70** |
+| `converged_s` | 4.47 | 3.90 |
+| `start_p50_ms`; `start_p99_ms` | 48; 117 | 47; **137** |
+| `disturbed_jobs`; `violations` | 0; 0 | 0; 0 |
+| `replica_mib`, in the failovers | 992 | **1,124** |
+
+### What stands in the way
+
+The thread is busy for 70 to 97% of every phase, and phases take 2.7 to 5 times their limits. The shares below are from the profile at 131,072 servers.
+
+- **A storm is a replica's own start.** Loading the snapshot is 22% of its samples, and replaying the log 13%. The briefing of the planner then takes 9 to 10 s at 100,000 servers, beside the returning agents.
+- **A snapshot takes about 45 s at 131,072 servers,** since its 2,000 chunks are written one after another. So the tail outgrows its 2 s. After the flood that fills the site it took 12 to 17 s to replay, and a storm a minute after a cold start took 56 s.
+- **The last servers of a cold start** are agents that went to their second relay and now move back, about 300 a second. Each is silent for a moment. That is the 20 s between "nearly all" and "all".
+- **An operator's `squeue`** costs the command 1.2 s. The rest is the replica's making of rows, which is not done ahead for the first two minutes.
+- **Under readers** the survey of links takes 12% of the thread, and the requests themselves 14%. A member of the store uses up to 1.2 cores.
+- **A flood uses up the log's burst.** While the site fills, that takes 80 s, and 375 proposals can then wait. In one of three fills at full size with this code a submission had no definite answer for 30 s, which ended the fill.
+  Its logs were not kept. The likely cause is that clients and replicas repeat what is only waiting. It is not known whether these changes made that likelier.
+- **The hourly reading of usage** falls a minute after an outage that spans the hour. On the crowded machine it took 3 s, which is when relays give up on a home.
