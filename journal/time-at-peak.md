@@ -201,6 +201,11 @@ The first row is **worse** than c113c4fd's, and so are `rest_cores` (0.63 to 0.6
 | `start_p50_ms`; `start_p99_ms` | 48; 117 | 47; **137** |
 | `disturbed_jobs`; `violations` | 0; 0 | 0; 0 |
 | `replica_mib`, in the failovers | 992 | **1,124** |
+| `ack_p50_ms`; `ack_p99_ms` | 22; 59 | **83; 312**, and again 21; 51 |
+| `acks_per_s` | 2,239 | **1,653**, and again 2,581 |
+| `replanned_without_fault` | 0 | **4**, and again 0 |
+
+The part `acks` ran twice for 661eeeb1, before and after 0.4's run. The host took 1,330 processor seconds from the first, 600 from 0.4's and 570 from the second.
 
 ### What stands in the way
 
