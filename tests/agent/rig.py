@@ -73,7 +73,8 @@ class Scheduler:
     def __init__(self, site: Site, server: int = 0) -> None:
         self.desired = Desired(epoch=1, position=1, server=server, incarnation="")
         self.status: Status | None = None
-        self.machine = UNMEASURED  # as of the latest registration
+        self.registration: Status | None = None  # the latest
+        self.machine = UNMEASURED  # as of that
         self.ended: tuple[TaskStatus, ...] = ()  # likewise
         self.ping: Ping | None = None
         self.measurements: list[Measurement] = []
@@ -175,6 +176,7 @@ class Scheduler:
             case Status():
                 is_new = message.replaces == self.desired.incarnation != message.incarnation
                 if is_new and not message.incomplete:
+                    self.registration = message
                     self.machine, self.ended = message.machine, message.ended
                     listed = {task.job for task in message.tasks}
                     adopted = (each for each in self.desired.launches if each.job in listed)

@@ -10,8 +10,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 import hocket
+from hocket.agent.executor.disk import AgentDisk
 from hocket.agent.executor.shims import find_shims
 from hocket.model.formats import AGENT_DISK
+from hocket.scheduler.core.state import tickets
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
 from tests.waiting import eventually
@@ -97,6 +100,38 @@ def test_a_folder_that_release_0_4_wrote_opens_whole(unstarted, scheduler):
     }
     logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "1234"]
     assert logs == ["trained\n", "crashed\n", "unheard\n", "running\n"]
+
+
+def test_a_folder_that_release_0_5_wrote_opens_whole(unstarted, scheduler):
+    """Never make it anew. It has the same four jobs, each with a ticket and a submission.
+
+    Job 4 had been given a later ticket, with a cancellation.
+    """
+    unstarted.data.mkdir(0o700)
+    archive = Path(__file__).with_name("format-5.tar.xz")
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=unstarted.data, check=True)
+    for _ in "the upgrade", "a later start":
+        scheduler._commit("void", ())
+        unstarted.start(scheduler)
+        told = scheduler.registration
+        seen = {it.job: it for it in (*told.ended, *told.tasks)}
+        assert {job: (it.exit.cause, it.exit.code) for job, it in seen.items()} == {
+            "1": ("exited", 0),
+            "2": ("exited", 3),
+            "3": ("exited", 4),
+            "4": ("lost", None),
+        }
+        assert all(it.ran_s >= 1 and it.ended_ago_s for it in seen.values())
+        opened = [tickets.opened(seen[job].ticket, PUBLIC_KEYS) for job in "1234"]
+        assert [(it.job, len(it.orders)) for it in opened] == [
+            *zip("1234", (0, 0, 0, 1), strict=True)
+        ]
+        whole = (tickets.opened_submission(it, PUBLIC_KEYS) for _, it in told.submissions)
+        assert sorted(it.job for it in whole) == ["2", "3", "4"]
+        logs = [scheduler.log(job, user="alice", key=f"key{job}") for job in "1234"]
+        assert logs == ["trained\n", "crashed\n", "unheard\n", "running\n"]
+        eventually(lambda: not any(AgentDisk(unstarted.data).records()))
+        unstarted.kill()
 
 
 def test_beside_a_running_shim_of_0_2_it_takes_no_orders_and_harms_nothing(

@@ -68,8 +68,8 @@ STATE = Format(8, "run the release that wrote it, on every replica", earlier=(1,
 AGENT_PROTOCOL = Format(6, "run the same release on the agents and the replicas")
 SUPERVISORS = Format(3, "run the same release on every replica")  # of the store: reports and orders
 AGENT_DISK = Format(
-    5,
+    6,
     "let the server's jobs end under the release that wrote it, then delete it",
-    earlier=(1, 2, 3, 4),
+    earlier=(1, 2, 3, 4, 5),
 )
 API = Format(1, "use a client of the same release as the replicas")  # the 1 in /v1
