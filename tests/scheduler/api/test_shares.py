@@ -5,6 +5,7 @@ import resource
 import socket
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -136,3 +137,36 @@ def test_a_revoked_certificate_uses_none_of_its_replacements_share(tmp_path: Pat
         with patch.object(shares, "UNMEASURED_S", 3600.0):
             assert request(thief, "GET", "/metrics")[0] == 429
         assert request(owner, "GET", "/metrics")[0] == 200
+
+
+def test_requests_that_were_let_in_together_do_not_all_run_before_one_is_charged(monkeypatch):
+    used_s, ran = [0.0], []
+    clocks = SimpleNamespace(monotonic=lambda: used_s[0], thread_time=lambda: used_s[0])
+    monkeypatch.setattr(shares, "time", clocks)
+
+    async def play() -> None:
+        limit, log_is_read = shares.Shares(), asyncio.Event()
+
+        async def work(who: str) -> None:
+            try:
+                await log_is_read.wait()
+                used_s[0] += 3600.0
+                ran.append(who)
+            except asyncio.CancelledError:
+                ran.append("cancelled")
+                raise
+
+        callers = ["alice"] * 3 + ["bob"]
+        *alices, bobs = (
+            asyncio.create_task(limit.serve(who, "plain", partial(work, who))) for who in callers
+        )
+        await asyncio.sleep(0)
+        log_is_read.set()
+        await bobs
+        assert ran == ["alice", "bob"]
+        for request_ in alices:
+            request_.cancel()
+        await asyncio.wait(alices)
+        assert ran[2:] == ["cancelled"] * 2
+
+    asyncio.run(play())

@@ -2,10 +2,11 @@
 
 A replica is one thread, which also keeps the log going. So the time for which each request holds
 that thread is charged to its caller, whatever the route. A caller who has used more than a quarter
-of the thread waits until the average is down again. Elapsed time is charged and not processor time,
-since a replica on a busy machine may get less than a quarter of a processor in all. While all
-callers together use too much, each is charged more, so that the log and the agents keep their part.
-Only so many of a caller's requests are in service at once, which bounds their memory.
+of the thread waits until the average is down again, before each stretch of each request. Elapsed
+time is charged and not processor time, since a replica on a busy machine may get less than a
+quarter of a processor in all. While all callers together use too much, each is charged more, so
+that the log and the agents keep their part. Only so many of a caller's requests are in service at
+once, which bounds their memory.
 
 Requests over the limit are delayed, not refused. A delay costs nothing and slows the sender down,
 while a refusal costs nearly as much as an answer and brings the next request. One that has waited
@@ -94,13 +95,13 @@ class Shares:
         charge(UNMEASURED_S)
         if not (room.locked() or self._in_service.locked() or share.overdrawn_s > 0):
             async with room, self._in_service:  # with no timer, since nothing has to wait
-                return await _metered(work(), charge)
+                return await _metered(work(), share, charge)
         try:
             async with asyncio.timeout(OVER_LIMIT_WAIT_S) as waiting, room:
                 await share.await_credit()
                 async with self._in_service:
                     waiting.reschedule(None)
-                    return await _metered(work(), charge)
+                    return await _metered(work(), share, charge)
         except TimeoutError:
             if not waiting.expired():
                 raise
@@ -118,8 +119,13 @@ class Shares:
 
 
 @types.coroutine
-def _metered(work: Awaitable[Item], charge: Callable[[float], None]) -> Generator[Any, Any, Item]:
-    """Await the work, and charge for each stretch between its waits."""
+def _metered(
+    work: Awaitable[Item], share: _Share, charge: Callable[[float], None]
+) -> Generator[Any, Any, Item]:
+    """Await the work, and charge for each stretch between its waits.
+
+    Requests that were let in together may wake together, so each stretch awaits credit anew.
+    """
     steps = work.__await__()
     resume: Callable[[Any], Any] = steps.send
     given: Any = None
@@ -135,8 +141,12 @@ def _metered(work: Awaitable[Item], charge: Callable[[float], None]) -> Generato
             preempted_s = max(0.0, time.monotonic() - began_s - used_s)
             charge(used_s + min(preempted_s, MOST_PREEMPTED_S))
         try:
-            resume, given = steps.send, (yield awaited)
-        except BaseException as error:
+            try:
+                resume, given = steps.send, (yield awaited)
+            except Exception as error:
+                resume, given = steps.throw, error
+            yield from share.await_credit().__await__()
+        except BaseException as error:  # it is cancelled
             resume, given = steps.throw, error
 
 
