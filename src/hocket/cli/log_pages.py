@@ -5,13 +5,13 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 
-import msgspec
 from msgspec.structs import replace
 
 from hocket.cli.output import note
 from hocket.client import Client, Refused
 from hocket.model.api import JobDetail, LogPage
 from hocket.model.messages import MAX_LOG_CHUNK_BYTES
+from hocket.model.printed_json import printed_json
 
 FAILURE_LINES = 20
 FAILURE_BYTES = 8192
@@ -24,7 +24,7 @@ def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
 
     def show(data: bytes, at: int, is_last: bool = False) -> None:
         if as_json and ((text := decoder.decode(data, is_last)) or data):
-            data = msgspec.json.encode({"attempt": attempt, "offset": at, "text": text}) + b"\n"
+            data = printed_json({"attempt": attempt, "offset": at, "text": text}).encode() + b"\n"
         sys.stdout.buffer.write(data)
         sys.stdout.buffer.flush()
 

@@ -4,7 +4,6 @@ Tables are plain aligned columns that `grep` and `awk` can read, with colour onl
 Names, reasons and problems are other people's text, so all that is printed here is escaped.
 """
 
-import json
 import os
 import re
 import sys
@@ -14,11 +13,11 @@ from functools import cache, lru_cache
 from typing import Annotated
 
 import click
-import msgspec
 
 from hocket.cli.signatures import Option
 from hocket.model.api import Done
 from hocket.model.errors import complain
+from hocket.model.printed_json import printed_json
 from hocket.model.words import printable
 
 AsJson = Annotated[bool, Option("--json", help="Print JSON, for scripts.")]
@@ -35,13 +34,11 @@ _COLOUR_OF = {state: colour for colour, states in _COLOURS.items() for state in 
 _COLOURED = re.compile(
     f"({'|'.join(re.escape(click.style(state, fg=fg)) for state, fg in _COLOUR_OF.items())})"
 )
-_BEYOND_ASCII = re.compile(r"[^\x00-\x7e]")
 
 
 def print_json(value: object) -> None:
     """Prints one line of JSON, so that a command with several answers prints JSON Lines."""
-    text = msgspec.json.format(msgspec.json.encode(value), indent=2 * sys.stdout.isatty()).decode()
-    click.echo(_BEYOND_ASCII.sub(_safe_in_json, text))
+    click.echo(printed_json(value, indent=2 * sys.stdout.isatty()))
 
 
 def print_table(
@@ -107,10 +104,6 @@ def _safe(text: str) -> str:
     """Escapes all but the states that `coloured` made."""
     parts = _COLOURED.split(text)
     return "".join(part if at % 2 else printable(part) for at, part in enumerate(parts))
-
-
-def _safe_in_json(found: re.Match[str]) -> str:
-    return found[0] if found[0].isprintable() else json.dumps(found[0])[1:-1]
 
 
 def _cell(value: object) -> str:

@@ -7,9 +7,8 @@ import sys
 import time
 from collections.abc import Mapping
 
-from msgspec import json
-
 from hocket.model.batch import CLUSTER_NAME
+from hocket.model.printed_json import COMPACT, printed_json
 from hocket.slurm.options import Options, cannot_honour
 
 PARSER = "v0.0.45"
@@ -47,7 +46,7 @@ def print_document(fields: Mapping[str, object], is_dated: bool = True) -> None:
         "slurm": {"cluster": CLUSTER_NAME},
     }
     dated = {"last_update": date(time.time())} if is_dated else {}
-    text = json.encode({**fields, **dated, "meta": meta, "errors": [], "warnings": []})
+    document = {**fields, **dated, "meta": meta, "errors": [], "warnings": []}
     is_compact = os.environ.get("SLURM_JSON", "").lower() == "compact"
     sys.stdout.flush()
-    sys.stdout.buffer.write((text if is_compact else json.format(text)) + b"\n")
+    sys.stdout.buffer.write(printed_json(document, COMPACT if is_compact else 2).encode() + b"\n")
