@@ -7,6 +7,7 @@ from hocket.model import patterns
 from hocket.model.parts import split_label
 
 MOST_DEPENDENCIES = 256
+MOST_DEPENDENCY_LETTERS = 8192
 SINGLETON = "singleton"  # the scheduler finds the jobs that it stands for
 
 After = Literal["afterok", "afternotok", "afterany"]
@@ -53,3 +54,11 @@ def as_written(text: str) -> tuple[Dependency, ...]:
     if len(found) > MOST_DEPENDENCIES:
         raise ValueError(f"a job may depend on {MOST_DEPENDENCIES} others; an array counts as one")
     return tuple(found)
+
+
+def shortened(text: str) -> str:
+    """The same without its repeats, which is always within `MOST_DEPENDENCY_LETTERS`."""
+    terms = {SINGLETON: SINGLETON} if SINGLETON in text.split(",") else {}
+    for after, job in as_written(text):
+        terms[after] = f"{terms.get(after, after)}:{job}"
+    return ",".join(terms.values())

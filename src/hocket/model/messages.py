@@ -87,7 +87,8 @@ RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempt
 CheckState = Literal["awaited", "failed", "hook"]
 StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
-Duration = Annotated[float, Meta(ge=0, le=1e10)]
+LONGEST_S = 1e10
+Duration = Annotated[float, Meta(ge=0, le=LONGEST_S)]
 JobTime = Annotated[float, Meta(ge=0, le=1e12)]  # by `agent.shim.job_clock`
 # Where an end stands among those that an agent keeps: its floors when it was told to forget the
 # task, and then the task's job and attempt.
@@ -488,7 +489,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
 
     def held_for(self, seconds: float) -> "Status":
         """Its tasks' times are as of when the agent sent it, so whoever keeps it says how long."""
-        return replace(self, age_s=self.age_s + seconds)
+        return replace(self, age_s=min(self.age_s + seconds, LONGEST_S))
 
 
 class Ping(Struct, frozen=True, tag=True):

@@ -12,7 +12,7 @@ from hocket.model import file_patterns, parallelism, patterns
 from hocket.model.arrays import parse_array
 from hocket.model.batch import MOST_SHORT_LETTERS, UNSHOWN_SCRIPT, Batch, WarningSignal, check_size
 from hocket.model.containers import FOLDER, MOUNTS, ContainerOptions
-from hocket.model.dependencies import parse_dependencies
+from hocket.model.dependencies import MOST_DEPENDENCY_LETTERS, parse_dependencies
 from hocket.model.errors import HocketError
 from hocket.model.flow_settings import MOST_FLOWS
 from hocket.model.job import Pattern, Profile
@@ -136,7 +136,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     output: FilePath | None = None  # a file that gets a copy of its output, such as logs/%j.out
     error: FilePath | None = None  # another, for its standard error
     array: Annotated[str, Meta(max_length=1024)] | None = None  # such as "0-99:2,200%10"
-    dependency: Annotated[str, Meta(max_length=8192)] | None = None  # such as "afterok:12:13_4"
+    # Such as "afterok:12:13_4".
+    dependency: Annotated[str, Meta(max_length=MOST_DEPENDENCY_LETTERS)] | None = None
     hold: bool = False  # it is submitted on hold, and waits for its user to release it
     interactive: Interactive | None = None  # none: its output goes to its log
     cores: Count | None = None  # on each of its servers; none: its accelerators' share, or one

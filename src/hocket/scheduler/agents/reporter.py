@@ -32,7 +32,7 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.core.state.sealing import Keys
 from hocket.scheduler.replication.log_follower import LogFollower
-from hocket.scheduler.replication.proposals import UNKNOWN, Proposals
+from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import REPORT_AGAIN_IN_A_RUSH_S, REPORT_AGAIN_S, now_s
 
@@ -175,11 +175,15 @@ class Reporter:
 
         def over(outcome: asyncio.Future[Result]) -> None:
             lane.room += len(group)
-            result = outcome.result()
+            refusal = result.code if isinstance(result := outcome.result(), Problem) else None
+            may_go_at_once = refusal in (
+                None,
+                "conflict",
+            )  # or else at the agent's next ping
             for news in group:
                 news.session.reporting = False
-                is_due = news.session.status is not news.status or isinstance(result, Problem)
-                self._reported(news.session, is_due and result is not UNKNOWN)
+                is_due = news.session.status is not news.status or refusal is not None
+                self._reported(news.session, is_due and may_go_at_once)
             # With the room of the entry's other commands too, or groups could only shrink.
             (self._send_soon if in_bulk else self._send)(lane)
 

@@ -6,7 +6,12 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import FINISHED, PENDING, JobDetail, JobSummary
-from hocket.model.dependencies import as_written, parse_dependencies
+from hocket.model.dependencies import (
+    MOST_DEPENDENCY_LETTERS,
+    as_written,
+    parse_dependencies,
+    shortened,
+)
 from hocket.model.planning import Explanation, Waiting
 from hocket.scheduler.core.state import parts
 from hocket.scheduler.core.state.commands import Refused
@@ -56,7 +61,7 @@ async def on_whole_sets(replica: Replica, dependency: str) -> str:
         parse_dependencies(whole := ",".join(terms))
     except ValueError as error:
         raise Refused("too_large", f"{error}, and a set as its parts") from None
-    return whole
+    return whole if len(whole) <= MOST_DEPENDENCY_LETTERS else shortened(whole)
 
 
 def as_it_waits(job: JobDetail, why: Explanation | None) -> JobDetail:

@@ -3,13 +3,17 @@
 A proposal is addressed to one epoch, and only that epoch's leader may append it. So when the next
 epoch appears in the log without it, it will never be committed, and can be sent to the new leader
 with no risk of acting twice. Its result comes from this replica's own reading of the log.
+
+A command that the store would not take, or that no replica could read back, would stop each leader
+in turn. So it is read back here, and refused.
 """
 
 import asyncio
 import itertools
+import logging
 from collections.abc import Callable
 
-from msgspec import Raw, msgpack
+from msgspec import MsgspecError, Raw, msgpack
 
 from hocket.model.api import Problem
 from hocket.scheduler.core.state.commands import Command, Proposal, Result
@@ -18,6 +22,21 @@ from hocket.scheduler.core.state.state import Changes
 UNKNOWN = Problem("unknown", "the request may or may not take effect; it is safe to look or retry")
 MOST_A_FORWARD = 128
 FORWARD_BYTES = 16 << 20  # well within what a peer reads
+MOST_COMMAND_BYTES = 1_550_000  # etcd takes a write of 1.5 MiB
+
+logger = logging.getLogger(__name__)
+
+_read_back = msgpack.Decoder(Proposal).decode
+
+
+def _encoded(proposal: Proposal) -> Raw | Problem:
+    try:
+        _read_back(data := msgpack.encode(proposal))
+    except (MsgspecError, OverflowError, UnicodeError) as error:
+        return Problem("malformed", f"the log cannot hold this: {str(error)[:200]}")
+    if len(data) > MOST_COMMAND_BYTES:
+        return Problem("too_large", f"the log cannot hold a change of {len(data):,} bytes")
+    return Raw(data)
 
 
 class Proposals:
@@ -35,7 +54,11 @@ class Proposals:
         """The command's result, or `UNKNOWN` when the time is up."""
         loop = asyncio.get_running_loop()
         ticket, result = next(self._tickets), loop.create_future()
-        self._pending[ticket] = Raw(msgpack.encode(Proposal(ticket, command))), result
+        if isinstance(encoded := _encoded(Proposal(ticket, command)), Problem):
+            logger.error("Refused a %s, because %s.", type(command).__name__, encoded.message)
+            result.set_result(encoded)
+            return result
+        self._pending[ticket] = encoded, result
         if not self._unsent:
             loop.call_soon(self._flush)
         self._unsent[ticket] = None
