@@ -1,9 +1,12 @@
-"""Telemetry is made of what jobs write. A fault in it costs a report, and never the process."""
+"""For work on what jobs write. A fault in it costs that work, and never the shared process."""
 
 import logging
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from typing import TypeVarTuple
+
+Arguments = TypeVarTuple("Arguments")
 
 logger = logging.getLogger(__name__)
 
@@ -19,3 +22,10 @@ def contained(purpose: str) -> Iterator[None]:
         _faults[purpose] += 1
         if _faults[purpose].bit_count() == 1:
             logger.exception("Cannot %s (failure %d).", purpose, _faults[purpose])
+
+
+async def contained_call(
+    purpose: str, work: Callable[[*Arguments], Awaitable[object]], *arguments: *Arguments
+) -> None:
+    with contained(purpose):
+        await work(*arguments)

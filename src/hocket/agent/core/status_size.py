@@ -1,6 +1,7 @@
 """Makes a status fit its frame. A replica hangs up on a longer one, which would only be repeated.
 
-Its texts come from jobs, and are bounded in letters. They are cut, and every task is still listed.
+Its texts come from jobs, and are bounded in letters. They are cut, as are the lists in exits, and
+every task is still listed.
 """
 
 from msgspec.structs import replace
@@ -36,4 +37,6 @@ def _cut(task: TaskStatus, letters: int) -> TaskStatus:
 def _cut_exit(end: Exit, letters: int) -> Exit:
     end = replace(end, detail=end.detail[:letters], lost_output=end.lost_output[:letters])
     end = replace(end, warning=end.warning[:letters], traps=end.traps[:letters])
+    end = replace(end, signalled=end.signalled[:letters], also_failed=end.also_failed[:letters])
+    end = replace(end, gaps=end.gaps[-letters:], last_seen=end.last_seen[:letters])
     return replace(end, fault=end.fault[:letters], output=end.output[-letters:])

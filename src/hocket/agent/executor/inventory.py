@@ -164,9 +164,9 @@ def _under_other_runtime(host: Host, adopted: Collection[int]) -> str:
     """A running job of this site and server, whose launch table is not in our runtime folder."""
     for shim in find_shims(lambda tag: tag not in host.tags and tag not in adopted):
         with closing(shim):
-            orders, exit = shim.read_record()
-        if exit is None and orders.get("table_owner") == host.table.owner:
-            return orders["job"]
+            orders = shim.read_orders()
+            if orders.get("table_owner") == host.table.owner and not shim.read_record()[1]:
+                return orders["job"]
     return ""
 
 

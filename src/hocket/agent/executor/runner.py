@@ -1,7 +1,8 @@
 """The runner of real processes: one coroutine for each task, from its start until it is forgotten.
 
 Whatever may block runs in a thread: the disk, the account database, cgroups, a scan of /proc, and
-any file that a job can reach. So it delays that job, and never the agent's connection.
+any file that a job can reach. So it delays that job, and never the agent's connection. Likewise an
+error in the work for a task costs at most that task.
 """
 
 import asyncio
@@ -48,9 +49,11 @@ from hocket.agent.core.events import (
 from hocket.agent.executor import lifetimes
 from hocket.agent.executor.channels import Channel
 from hocket.agent.executor.disk_calls import in_own_thread
+from hocket.agent.executor.fitting import make_exit
 from hocket.agent.executor.inventory import FoundTask, take_inventory, unaccounted_for
 from hocket.agent.executor.limits import Crowded, check_memory_is_free, give_whole_share
 from hocket.agent.executor.orders import Host
+from hocket.agent.executor.overdue import enforce_deadline
 from hocket.agent.executor.parts import parts_text
 from hocket.agent.executor.ports import (
     clear_port,
@@ -61,7 +64,7 @@ from hocket.agent.executor.ports import (
 )
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
-from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
+from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, spawn_shim
 from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps, tell_of_lost_peers
 from hocket.agent.executor.stop_link import StopLink
 from hocket.agent.executor.usual_ports import own_networks, own_ports, translate_ports
@@ -71,6 +74,7 @@ from hocket.agent.shim.logs import SEAL, Log
 from hocket.agent.shim.orders import Json, Orders, TaskLimits
 from hocket.agent.shim.signals import BEGIN, GIVE_UP, SAVE, STOP
 from hocket.agent.shim.stop_orders import NEWS
+from hocket.agent.shim.stopwatch import boot_s
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.telemetry.processes import cpu_of_children_s
@@ -86,11 +90,13 @@ from hocket.model.messages import (
     ReadLog,
 )
 from hocket.model.resources import SEATS
+from hocket.site.containment import Arguments, contained, contained_call
 
 LOG_READERS = 4  # threads, apart from those that starts need
 
 SHIM_ERRORS = "shim.errors"
 SHIM_DIED = Exit("lost", detail="its shim process died")
+AGENT_FAILED = Exit("lost", detail="its agent met an error with it; see the agent's log")
 
 log = logging.getLogger(__name__)
 
@@ -159,7 +165,7 @@ class ProcessRunner:
             self._group.create_task(self._account_until_done(adopted))
         for name, found in inventory.items():
             channel = Channel(found.shim.channel, found.shim.plans) if found.shim else None
-            orders = found.shim.read_record()[0] if found.shim else None
+            orders = found.shim.read_orders() if found.shim else None
             self._tasks[name] = _Task(
                 name,
                 found.entry,
@@ -171,6 +177,9 @@ class ProcessRunner:
                 ended=bool(found.exit),
                 success=found.success,
             )
+            if orders:
+                began_s = found.lifetime.began_s if found.lifetime else boot_s()
+                _set_deadline(self._tasks[name], orders, began_s)
         for folder, limits in self._live_limits().items():
             await asyncio.to_thread(give_whole_share, Cgroup(folder), limits)
         survivors = await asyncio.gather(
@@ -180,8 +189,10 @@ class ProcessRunner:
         for name, found in inventory.items():
             (task := self._tasks[name]).stops.exchange()
             if found.shim:
-                self._group.create_task(self._copy_record(task, os.dup(found.shim.record)))
-            self._group.create_task(self._retire(task) if found.exit else self._watch(task))
+                self._do(self._copy_record, task, os.dup(found.shim.record))
+            self._do(
+                self._see_through, task, partial(self._retire if found.exit else self._watch, task)
+            )
             log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
         self._group.create_task(asyncio.to_thread(remove_channels, self._host.tags, self._is_live))
         self._group.create_task(self._prune_logs())
@@ -189,24 +200,46 @@ class ProcessRunner:
         return survivors
 
     def obey(self, instruction: TaskInstruction) -> None:
+        with contained(f"obey {type(instruction).__name__}"):
+            self._note_deadline(instruction)
+            self._obey(instruction)
+
+    def _do(self, work: Callable[[*Arguments], Awaitable[None]], *arguments: *Arguments) -> None:
+        """In the background, for one task."""
+        self._group.create_task(contained_call("look after a task", work, *arguments))
+
+    def _note_deadline(self, instruction: TaskInstruction) -> None:
+        match instruction:
+            case StartTask(launch) | ApplyPlan(launch):
+                limit = launch.limit_version, launch.spec.time_limit_s
+                self._task_of(launch).stops.deadline.set_limit(*limit)
+            case SetTimeLimit(name, version, time_limit_s):
+                self._tasks[name].stops.deadline.set_limit(version, time_limit_s)
+            case LetBegin(name):
+                self._tasks[name].stops.deadline.begin(boot_s())
+            case StopTask(name, _, save):
+                self._tasks[name].stops.deadline.tell_to_end(save)
+
+    def _obey(self, instruction: TaskInstruction) -> None:
         match instruction:
             case StartTask(launch):
-                self._group.create_task(self._start(self._task_of(launch), launch))
+                task = self._task_of(launch)
+                self._do(self._see_through, task, partial(self._start, task, launch))
             case CallOffStart(name):
                 self._call_off(name).set_result(None)
             case LetBegin(name) | GiveUpOnPeers(name) if shim := self._tasks[name].shim:
                 shim.send(BEGIN if isinstance(instruction, LetBegin) else GIVE_UP)
             case PassOverPeers(launch):
-                self._group.create_task(tell_of_lost_peers(self._task_of(launch).shim, launch))
+                self._do(tell_of_lost_peers, self._task_of(launch).shim, launch)
             case ApplyPlan(launch):
                 self._apply_plan(self._tasks[TaskId(launch.job, launch.attempt)], launch)
             case KeepTicket(name, ticket) if name in self._tasks and self._tasks[name].shim:
-                self._group.create_task(self._keep_ticket(self._tasks[name], ticket))
+                self._do(self._keep_ticket, self._tasks[name], ticket)
             case NameTrainer() | ListParts() | SetTimeLimit() | PrepareStop() | CallOffStop():
                 self._tasks[instruction.task].stops.exchange(**_as_wanted(instruction))
             case StopTask(name, why, save):
                 log.info("Stopping %s, because %s.", name, why)
-                self._group.create_task(self._stop(self._tasks[name], SAVE if save else STOP))
+                self._do(self._stop, self._tasks[name], SAVE if save else STOP)
             case ForgetTask(name, kept) if name in self._tasks:
                 self._tasks[name].kept_end = kept
                 self._host.table.forget(self._tasks[name].entry)
@@ -345,7 +378,7 @@ class ProcessRunner:
     def _apply_plan(self, task: _Task, launch: Launch) -> None:
         if task.channel and not task.ended:
             self._routes.follow(launch)
-            self._group.create_task(self._give_plan(task.channel, launch))
+            self._do(self._give_plan, task.channel, launch)
         log.info("Gave %s version %d of its plan.", task.name, launch.version)
 
     async def _give_plan(self, channel: Channel, launch: Launch) -> None:
@@ -367,6 +400,18 @@ class ProcessRunner:
             return
         task.shim.send(order)
         task.shim.send(signal.SIGCONT)
+
+    async def _see_through(self, task: _Task, life: Callable[[], Awaitable[None]]) -> None:
+        """A task that nothing watches any more would keep its slots for ever, so it is ended."""
+        with contained("watch a task"):
+            await life()
+            return
+        if not task.ended:
+            if task.shim:
+                task.shim.send(signal.SIGKILL)
+                await _readable(task.shim.process)
+            await end_processes(task.entry)
+            await self._end(task, AGENT_FAILED)
 
     async def _start(self, task: _Task, launch: Launch) -> None:
         log.info("Starting %s of user %s on slots %s.", task.name, launch.user, list(launch.slots))
@@ -395,7 +440,7 @@ class ProcessRunner:
             if not isinstance(error, HocketError):
                 log.exception("Cannot start %s.", task.name)
             await end_processes(task.entry)
-            await self._end(task, make_exit("spawn_failed", str(error)))
+            await self._end(task, make_exit({"cause": "spawn_failed", "detail": str(error)}))
             return
         task.channel = Channel(task.shim.channel, task.shim.plans)
         task.lifetime = lifetimes.so_far(task.shim)
@@ -404,6 +449,7 @@ class ProcessRunner:
         if _has_no_writer(task.shim.bell) and task.entry not in self._host.table.entries():
             await self._start_again_later(task, task.shim, task.channel)
             return
+        _set_deadline(task, orders, boot_s())
         self._tell(TaskStarted(task.name, task.lifetime))
         await self._watch(task)
 
@@ -494,29 +540,38 @@ class ProcessRunner:
         self._tell(TaskPutOff(task.name))
 
     async def _watch(self, task: _Task) -> None:
-        exit = await self._follow(task, task.shim) if task.shim else None
+        exit, unrecorded = await self._follow(task, task.shim) if task.shim else (None, SHIM_DIED)
         if exit is None:
             await end_processes(task.entry, partial(self._readiness.doubt, task.name))
             self._readiness.doubt(task.name, None)
             exit = task.shim.read_record(so_far=True)[1] if task.shim else task.success
-        await self._end(task, exit or SHIM_DIED)
+        await self._end(task, exit or unrecorded)
 
-    async def _follow(self, task: _Task, shim: ShimHandle) -> Exit | None:
-        link = self._group.create_task(task.stops.run(task.name, shim, self._tell, self._audited))
+    async def _follow(self, task: _Task, shim: ShimHandle) -> tuple[Exit | None, Exit]:
+        """The exit that its shim records, and the one that stands if there is none."""
+        stops, cgroup = task.stops, task.entry.cgroup
+        link = self._group.create_task(stops.run(task.name, shim, self._tell, self._audited))
+        guard = self._group.create_task(
+            enforce_deadline(task.name, stops.deadline, shim, cgroup, stops.exchange)
+        )
         try:
-            return await _outcome_of(shim, task.stops.exchange)
+            exit = await _outcome_of(shim, stops.exchange)
+            return exit, guard.result() if guard.done() else SHIM_DIED
         finally:
             link.cancel()
+            guard.cancel()
 
     async def _end(self, task: _Task, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", task.name, exit.detail or "it ended well")
-        task.ended, task.lifetime = True, lifetimes.at_its_end(task.shim, task.lifetime)
+        task.ended = True
         self._routes.drop(task.name)
-        await asyncio.to_thread(remove_channel, task.entry.tag)
-        if task.limits:
-            with suppress(OSError):  # CPU jobs then stay where they are
-                await asyncio.to_thread(self._arrange_cores)
-        self._readiness.update()  # before its slots are offered again
+        with contained("clear up after a task"):
+            task.lifetime = lifetimes.at_its_end(task.shim, task.lifetime)
+            await asyncio.to_thread(remove_channel, task.entry.tag)
+            if task.limits:
+                with suppress(OSError):  # CPU jobs then stay where they are
+                    await asyncio.to_thread(self._arrange_cores)
+            self._readiness.update()  # before its slots are offered again
         self._tell(TaskGone(task.name, exit, task.lifetime))
         await self._retire(task)
 
@@ -540,6 +595,12 @@ class ProcessRunner:
                 if name not in self._tasks and not self._unaccounted:
                     await in_own_thread(partial(self._host.disk.remove_container, name))
             await asyncio.sleep(PRUNE_LOGS_EVERY_S)
+
+
+def _set_deadline(task: _Task, orders: Orders, started_s: float) -> None:
+    task.stops.deadline.take_orders(orders)
+    if not orders.get("awaits_peers"):
+        task.stops.deadline.begin(started_s)
 
 
 async def _outcome_of(shim: ShimHandle, on_news: Callable[[], None]) -> Exit | None:

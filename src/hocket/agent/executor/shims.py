@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from hocket.agent.executor.fitting import make_exit
 from hocket.agent.executor.limits import enforce
 from hocket.agent.executor.shim_code import shim_code
 from hocket.agent.shim import shim
@@ -53,7 +54,6 @@ from hocket.agent.timeouts import KILL_AGAIN_S
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
 from hocket.model.messages import Exit, Meeting
-from hocket.model.spec import as_line
 from hocket.site import linux
 from hocket.site.spawning import spawn_in_new_session
 
@@ -87,10 +87,18 @@ class ShimHandle:
     submission: Submission
 
     def read_record(self, so_far: bool = False) -> tuple[Orders, Exit | None]:
-        return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0), so_far)
+        """A damaged line proves nothing, so the task then counts as running until it is overdue."""
+        try:
+            return parse_record(_contents(self.record), so_far)
+        except ValueError:
+            return self.read_orders(), None
+
+    def read_orders(self) -> Orders:
+        """An agent wrote those, and no job or shim."""
+        return _orders_in(self.record)
 
     def meeting(self) -> Meeting | None:
-        return msgspec.convert(self.read_record()[0]["meeting"], Meeting | None)
+        return msgspec.convert(self.read_orders()["meeting"], Meeting | None)
 
     def descendants(self) -> set[int]:
         found: set[int] = set()
@@ -129,13 +137,16 @@ def parse_record(record: bytes, so_far: bool = False) -> tuple[Orders, Exit | No
     outcome: Json = min(map(json.loads, lines), key=lambda each: SO_FAR in each, default={})
     if SO_FAR in outcome:
         outcome = outcome[SO_FAR] if so_far else {}
-    return json.loads(orders), make_exit(**outcome) if outcome else None
+    return json.loads(orders), make_exit(outcome) if outcome else None
 
 
-def make_exit(cause: str, detail: str, code: int | None = None, **more: object) -> Exit:
-    """An `Exit`, with its texts cut down to what the protocol carries."""
-    fields = {"cause": cause, "code": code, "detail": as_line(detail), **more}
-    return msgspec.convert(fields | {"fault": as_line(str(more.get("fault", "")))}, Exit)
+def _orders_in(record: int) -> Orders:
+    orders: Orders = json.loads(_contents(record).partition(b"\n")[0])
+    return orders
+
+
+def _contents(file: int) -> bytes:
+    return os.pread(file, os.fstat(file).st_size, 0)
 
 
 def spawn_shim(
@@ -227,10 +238,13 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
 
 
 def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
-    """The running shims whose tags are wanted. One that dies during the search is left out."""
+    """The running shims whose tags are wanted. One that dies during the search is left out.
+
+    So is one whose orders this release cannot read, which is another site's.
+    """
     for pid in process_ids():
         with (
-            suppress(FileNotFoundError, ProcessLookupError, PermissionError),
+            suppress(FileNotFoundError, ProcessLookupError, PermissionError, ValueError, KeyError),
             ExitStack() as on_failure,
         ):
             if not ((tag := _shim_tag(pid)) and is_wanted(tag)):
@@ -242,11 +256,11 @@ def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
                 _closed_by(on_failure, _reopen(pid, number, mode))
                 for number, mode in _REOPENED.items()
             )
-            orders = parse_record(os.pread(record, os.fstat(record).st_size, 0))[0]
+            submission = Submission.of(_orders_in(record))
             if _shim_tag(pid) == tag:
                 on_failure.pop_all()
                 files = record, bell, channel, plans
-                yield ShimHandle(tag, pid, process, *files, Submission.of(orders))
+                yield ShimHandle(tag, pid, process, *files, submission)
 
 
 def _reopen(pid: int, number: int, mode: int) -> int:

@@ -18,12 +18,16 @@ from hocket.agent.core.events import (
     TaskTookLimit,
     TaskWarns,
 )
+from hocket.agent.executor.fitting import fit_fields
+from hocket.agent.executor.overdue import Deadline
 from hocket.agent.executor.shims import ShimHandle
 from hocket.agent.executor.steps import exchange_stop_orders
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.stop_orders import Report
 from hocket.agent.timeouts import STEP_TEND_S
 from hocket.model.api import Problem
+from hocket.model.messages import TaskStatus
+from hocket.site.containment import contained
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +37,7 @@ class StopLink:
         self._wanted: Json = {}  # what this agent has ordered, of a `stop_orders.Wanted`
         self._is_due = asyncio.Event()
         self.is_saving = False
+        self.deadline = Deadline()
         self._at_limit_s = math.inf  # since when the shim has waited for word of the scheduler
 
     def exchange(self, **wanted: object) -> None:
@@ -52,6 +57,19 @@ class StopLink:
         tell: Callable[[Event], None],
         audited: Callable[[], Awaitable[None]],
     ) -> NoReturn:
+        while True:
+            with contained("exchange orders with a shim"):
+                await self._keep_exchanging(name, shim, tell, audited)
+            await asyncio.sleep(STEP_TEND_S)
+            self._is_due.set()
+
+    async def _keep_exchanging(
+        self,
+        name: TaskId,
+        shim: ShimHandle,
+        tell: Callable[[Event], None],
+        audited: Callable[[], Awaitable[None]],
+    ) -> NoReturn:
         last = Report()
         while True:
             await self._is_due.wait()
@@ -60,7 +78,8 @@ class StopLink:
             await audited()
             answer = await exchange_stop_orders(shim, name.job, wanted)
             if not isinstance(answer, Problem):
-                report = Report(**answer)
+                report = Report(**fit_fields(answer, TaskStatus))
+                self.deadline.hear_shim(report.needs_s)
                 if report.limit_version or "limit" in wanted:
                     tell(TaskTookLimit(name, report.limit_version or wanted["limit"][0]))
             elif answer.code in ("unavailable", "unknown"):

@@ -55,6 +55,7 @@ from hocket.model.messages import (
     ReadLog,
 )
 from hocket.model.steps import PORT_OFFSET
+from hocket.site.containment import contained, contained_call
 
 ROCE_VARIABLE = "HOCKET_ROCE_PORTS"
 
@@ -99,10 +100,11 @@ class NetworkRunner:
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
         def hear(event: Event) -> None:
-            if isinstance(event, TaskGone):
-                event = self._with_losses(event)
-            if isinstance(event, TaskGone | TaskPutOff):
-                self._drop(event.task)
+            with contained("stop watching a task's traffic"):
+                if isinstance(event, TaskGone):
+                    event = self._with_losses(event)
+                if isinstance(event, TaskGone | TaskPutOff):
+                    self._drop(event.task)
             tell(event)
 
         survivors = await self._inner.adopt(hear)
@@ -122,12 +124,13 @@ class NetworkRunner:
         return {meter: sum(meter.reports.survey().values()) for meter in meters}
 
     def obey(self, instruction: TaskInstruction) -> None:
-        match instruction:
-            case StartTask(launch) if _is_steered(launch):
-                self._group.create_task(self._start_steered(launch))
-                return
-            case StartTask(launch) | ApplyPlan(launch):
-                self._watch(launch)
+        with contained("watch a task's traffic"):
+            match instruction:
+                case StartTask(launch) if _is_steered(launch):
+                    self._group.create_task(self._start_steered(launch))
+                    return
+                case StartTask(launch) | ApplyPlan(launch):
+                    self._watch(launch)
         self._inner.obey(instruction)
 
     def measure(self, name: TaskId) -> Measurement | None:
@@ -195,10 +198,11 @@ class NetworkRunner:
                 shims_ports = (peer.port + PORT_OFFSET for peer in launch.peers)
                 await self._rules.install(destinations, cgroup, shims_ports)
             log.info("Steering %s over its planned spines.", name)
-        except OSError as error:
+        except Exception as error:
             why = str(error) or "it took too long"
             log.warning("Cannot steer %s, so the fabric's hash will route it: %s.", name, why)
-        self._watch(launch, adopted=False)
+        with contained("watch a task's traffic"):
+            self._watch(launch, adopted=False)
         spec = replace(launch.spec, env=launch.spec.env | variables)
         self._inner.obey(StartTask(replace(launch, spec=spec)))
 
@@ -235,7 +239,9 @@ class NetworkRunner:
         elif len(launch.peers) > 1 and launch.slots:
             if watched:  # the site's pods have changed, and with them the numbers of paths
                 watched.task.cancel()
-            task = self._group.create_task(self._measure(launch, adopted))
+            task = self._group.create_task(
+                contained_call("measure a task's traffic", self._measure, launch, adopted)
+            )
             self._watched[name] = _Watched(launch, task)
 
     async def _measure(self, launch: Launch, adopted: bool) -> None:
@@ -256,19 +262,16 @@ class NetworkRunner:
         conntrack = self._steering.conntrack if self._steering else None
         spines = SpineFinder(launch, peers, switches, conntrack)
         reports = TrafficReports(launch, partial(self._inner.gate_file, name))
-        try:
-            with ExitStack() as sockets:
-                counters = await self._open_counters(launch, peers, sockets) if peers else []
-                meter = Meter(launch.peers[launch.node_rank].server, reports, counters, spines)
-                self._watched[name].meter, self._watched[name].peers = meter, peers
-                async with asyncio.TaskGroup() as group:
-                    if switches and is_checker(launch):
-                        checks = LinkChecks(launch, peers, switches, meter)
-                        self._watched[name].checks = checks
-                        group.create_task(checks.run())
-                    await meter.run()
-        except Exception:
-            log.exception("Cannot measure the traffic of %s.", name)
+        with ExitStack() as sockets:
+            counters = await self._open_counters(launch, peers, sockets) if peers else []
+            meter = Meter(launch.peers[launch.node_rank].server, reports, counters, spines)
+            self._watched[name].meter, self._watched[name].peers = meter, peers
+            async with asyncio.TaskGroup() as group:
+                if switches and is_checker(launch):
+                    checks = LinkChecks(launch, peers, switches, meter)
+                    self._watched[name].checks = checks
+                    group.create_task(checks.run())
+                await meter.run()
 
     async def _open_counters(
         self, launch: Launch, peers: Collection[bytes], sockets: ExitStack

@@ -7,6 +7,7 @@ request nor a new agent needs a rule of its own.
 
 import os
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -38,12 +39,14 @@ class Report(NamedTuple):
     saved_run_s: float = 0.0  # how much of a borrower's run is in a checkpoint, if it has said
     limit_version: int | None = None  # of its time limit; none: a shim of release 0.3 does not say
     is_at_limit: bool = False  # and needs to know that it has missed no extension
+    needs_s: float | None = None  # more, to end its task; see `executor.overdue`
 
 
 class StopOrders:
     def __init__(self, trainer: str, limit: TimeLimit, parts_file: str | None = None) -> None:
         self.limit, self._parts_file = limit, parts_file
         self.wanted, self.report = Wanted(trainer), Report()
+        self.needs_s: Callable[[], float] = float
         self._lock = threading.Lock()
 
     @property
@@ -60,7 +63,9 @@ class StopOrders:
                     rewrite(self._parts_file, parts)
                 self.wanted = self.wanted._replace(**body)
                 wake_main_thread()
-        return self.report._replace(limit_version=self.limit.version)._asdict()
+        return self.report._replace(
+            limit_version=self.limit.version, needs_s=self.needs_s()
+        )._asdict()
 
     def tell(self, **news: Any) -> None:
         news = {name: readable(it) if isinstance(it, str) else it for name, it in news.items()}
