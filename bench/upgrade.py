@@ -40,7 +40,7 @@ def main() -> None:
     add_tiny(parser, servers=20, jobs=100, later_jobs=20)
     given = parser.parse_args()
     sizes = map(str, (given.servers, given.jobs, given.later_jobs))
-    env = os.environ | {"PYTHONPATH": str(old_release.ARCHIVE)}
+    env = os.environ | {"PYTHONPATH": str(old_release.RELEASE_0_4.archive)}
     written = subprocess.check_output([sys.executable, WRITER, *sizes], env=env)
     chunks, entries, counts, own_s = msgpack.decode(written)
     began_s = time.monotonic()

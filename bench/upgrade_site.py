@@ -29,10 +29,10 @@ from hocket.model.api import FINISHED
 from hocket.model.spec import new_key
 from hocket.scheduler.history import disk
 from hocket.scheduler.history.database import Database
-from hocket.scheduler.upgrade.old_release import ARCHIVE
+from hocket.scheduler.upgrade.old_release import RELEASE_0_5
 from tests.waiting import eventually
 
-RELEASES = {1: "4c3e1ae", 5: "9f4f987", 6: "123313d3", 7: "ad0ef6bb"}  # by their state's format
+RELEASES = {1: "4c3e1ae", 5: "9f4f987", 6: "123313d3", 7: "ad0ef6bb", 8: "f0e1db66"}  # by format
 LAST_OF_0_2 = 5  # its jobs must end before the upgrade
 
 # Notes each run, waits for the file that is named after the job, and exits with the code in it.
@@ -263,12 +263,12 @@ def _stored_jobs(replica: Node) -> int:
 
 
 def _crash_in_the_upgrade(replicas: list[Node]) -> None:
-    """Once 0.4 is replaying, it kills that, or soon after the replicas, and some stores."""
+    """Once 0.5 is replaying, it kills that, or soon after the replicas, and some stores."""
 
     def replays() -> list[psutil.Process]:
         with suppress(psutil.Error):
             children = [child for replica in replicas for child in replica.process.children()]
-            return [child for child in children if str(ARCHIVE) in child.cmdline()]
+            return [child for child in children if str(RELEASE_0_5.archive) in child.cmdline()]
         return []
 
     replay = random.choice(eventually(replays))

@@ -88,3 +88,11 @@ One case is left open: if 0.2 was ending a hung job just as the site was upgrade
 
 This narrows a promise, and spoils the scenes of two reproductions, which upgrade a running job of 0.2: `upgrade_in_a_stop_publishes_half_a_model` and `upgraded_gang_waits_for_ever`.
 Both now wait for servers that do not come up. `tests/agent/test_upgrade.py` has the new rule in their place.
+
+## The second archive
+
+0.5 is packed beside 0.4, and not around it as was planned: Python cannot import from an archive within an archive, so that would have needed a temporary file.
+0.4 hands its snapshot to 0.5, which has the migration from format 7. A log of format 8 alone never starts 0.4.
+
+The recordings of format 8 are 114 states of 5,000, two logs, a lab's backup and history, and a halted store. Two kinds were both called `Gap`, so the list of stored fields had hidden one.
+In no recording: tickets and found tasks, containers, learned recipes, and reservations by tenant. Only the list of fields guards those.

@@ -64,8 +64,8 @@ class Decoder(Generic[Message]):
 
 
 # The log, snapshots and so backups; and what replicas send each other, which goes into the log.
-STATE = Format(8, "run the release that wrote it, on every replica", earlier=(1, 5, 6, 7))
-AGENT_PROTOCOL = Format(6, "run the same release on the agents and the replicas")
+STATE = Format(9, "run the release that wrote it, on every replica", earlier=(1, 5, 6, 7, 8))
+AGENT_PROTOCOL = Format(7, "run the same release on the agents and the replicas")
 SUPERVISORS = Format(3, "run the same release on every replica")  # of the store: reports and orders
 AGENT_DISK = Format(
     6,

@@ -1,4 +1,4 @@
-"""The fields of all that is stored. `recorder` ran this under 0.4 too."""
+"""The fields of all that is stored. `recorder` ran this under 0.5 too."""
 
 from typing import get_args
 
@@ -23,12 +23,15 @@ def kinds(roots=STORED):
         if isinstance(kind, type) and issubclass(kind, msgspec.Struct) and kind not in found:
             found[kind] = name_of(kind)
             left += (each.type for each in msgspec.structs.fields(kind))
+    assert len({*found.values()}) == len(found), "two kinds have one name"
     return {name: kind for kind, name in found.items()}
 
 
 def name_of(kind):
-    """Two kinds are called `Link`."""
-    return "HistoryLink" if "chain" in kind.__struct_fields__ else kind.__name__
+    """Two kinds are called `Link`, and two `Gap`."""
+    telling = {("Link", "chain"): "HistoryLink", ("Gap", "peer"): "PeerGap"}
+    names = (telling.get((kind.__name__, field)) for field in kind.__struct_fields__)
+    return next(filter(None, names), kind.__name__)
 
 
 def described(roots=STORED):

@@ -1,15 +1,21 @@
-"""What earlier releases stored, with what 0.4 itself showed of it. See `recorder`."""
+"""What earlier releases stored, with what 0.4 or 0.5 itself showed of it. See `recorder`."""
 
 import lzma
+import os
+import subprocess
+import sys
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 import pytest
 from msgspec import msgpack
 
-from hocket.scheduler.upgrade import migration
+from hocket.scheduler.core.state import costs
+from hocket.scheduler.upgrade import migration, old_release
 from tests.scheduler.invariants import loaded
+from tests.scheduler.upgrade.views import views
 
 FOLDER = Path(__file__).parent
 
@@ -26,6 +32,10 @@ class Recording(NamedTuple):
     history: list[bytes]
     views: dict
 
+    @property
+    def is_of_0_5(self):
+        return self.name.startswith("8")
+
 
 @cache
 def _read(name):
@@ -33,22 +43,50 @@ def _read(name):
     return msgpack.decode(data, type=list[Recording])
 
 
-def states():
-    """Snapshots of format 7, with no entries."""
-    return _read("format-7.states.xz")
+def under(release, request, kind):
+    """What the script for that packed release answers."""
+    output = subprocess.check_output(
+        [sys.executable, FOLDER / f"under_{release.name.replace('.', '_')}.py"],
+        input=msgpack.encode(request),
+        env=os.environ | {"PYTHONPATH": str(release.archive)},
+    )
+    return msgpack.decode(output, type=kind)
+
+
+def in_format_8(snapshots):
+    return under(old_release.RELEASE_0_5, snapshots, list[bytes])
+
+
+@cache
+def states(share=0, shares=1):
+    """Snapshots of format 8, with no entries. Those that 0.4 wrote are as 0.5 has opened them."""
+    older = _read("format-7.states.xz")[share::shares]
+    opened = zip(older, in_format_8([it.snapshot for it in older]), strict=True)
+    older = [it._replace(snapshot=data) for it, data in opened]
+    return older + _read("format-8.states.xz")[share::shares]
 
 
 def logs():
     """Two of each earlier format, of which the first has no snapshot."""
-    return _read("earlier.logs.xz")
+    return _read("earlier.logs.xz") + _read("format-8.logs.xz")
 
 
 def migrated(recording):
     return loaded(migration.snapshot(recording.snapshot))
 
 
+def changes(state, recording):
+    """In what users see. 0.4 counted a silent server's tasks until now, and is compared so."""
+
+    def until_now_s(uptime_s, job, times, server):
+        return times.ran_s if times.has_ended else times.ran_by_s(uptime_s)
+
+    with patch.object(costs, "_run_s", costs._run_s if recording.is_of_0_5 else until_now_s):
+        return [*differences(views(state, recording.history), recording.views)]
+
+
 def differences(found, shown, path=""):
-    """From what 0.4 showed. Today's release may show more fields."""
+    """From what the earlier release showed. Today's release may show more fields."""
     if path.endswith(tuple(f"/{end}" for end in CHANGED_VIEWS)):
         return
     if (found, shown) == ("under_way", "finished"):  # 0.4 had no word for such a stop
@@ -63,4 +101,4 @@ def differences(found, shown, path=""):
         for one, other in zip(found, shown, strict=True):
             yield from differences(one, other, path)
     elif found != (pytest.approx(shown, rel=0, abs=1e-3) if isinstance(shown, float) else shown):
-        yield f"{path}: {found!r:.200}, where 0.4 showed {shown!r:.200}"
+        yield f"{path}: {found!r:.200}, where it showed {shown!r:.200}"

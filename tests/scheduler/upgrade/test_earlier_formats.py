@@ -1,12 +1,9 @@
-"""What releases 0.1 to 0.3 wrote opens whole, through the packed release and the migration.
+"""What releases 0.1 to 0.3 wrote opens whole, through the packed releases and the migration.
 
 Each release made its own recordings, in `backups`. Never make them anew.
 """
 
 import lzma
-import os
-import subprocess
-import sys
 from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
@@ -29,7 +26,7 @@ HISTORIES = [(1, n) for n in range(12)] + [(5, n) for n in range(12)] + [(6, n) 
 
 
 class Opened(NamedTuple):
-    snapshot: bytes  # of format 7
+    snapshot: bytes  # of format 8
     answers: list[str | None]
     checksums: list[int | bool]
 
@@ -41,12 +38,10 @@ def read(name):
 
 def opened(stretches, has_small_bounds=False, has_checksums=False):
     """Each stretch is a snapshot, and the entries that follow it."""
-    output = subprocess.check_output(
-        [sys.executable, recordings.FOLDER / "under_0_4.py"],
-        input=msgpack.encode((stretches, has_small_bounds, has_checksums)),
-        env=os.environ | {"PYTHONPATH": str(old_release.ARCHIVE)},
-    )
-    return msgpack.decode(output, type=list[Opened])
+    request = stretches, has_small_bounds, has_checksums
+    results = recordings.under(old_release.RELEASE_0_4, request, list[Opened])
+    snapshots = recordings.in_format_8([it.snapshot for it in results])
+    return [it._replace(snapshot=data) for it, data in zip(results, snapshots, strict=True)]
 
 
 def migrated(result):

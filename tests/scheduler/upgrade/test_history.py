@@ -1,7 +1,7 @@
 """An earlier release's history opens whole, from its file and from a backup.
 
-`format-7.site.xz` is from a lab of release 0.4 that ran jobs of several kinds. It has a backup, the
-file of the history, and what 0.4 showed of both. Never make it anew.
+Each `format-*.site.xz` is from a lab of that release, which ran jobs of several kinds. It has a
+backup, the file of the history, and what the release showed of both. Never make one anew.
 """
 
 import asyncio
@@ -22,28 +22,30 @@ from hocket.scheduler.replication.peers import Page
 from hocket.store.managed.seed import with_lone_etcd
 from tests.scheduler import stored_backup
 from tests.scheduler.upgrade import recordings
-from tests.scheduler.upgrade.views import views
 
 
-def site_of_0_4():
-    return msgpack.decode(lzma.decompress((recordings.FOLDER / "format-7.site.xz").read_bytes()))
+def site_of(version):
+    file = recordings.FOLDER / f"format-{version}.site.xz"
+    return msgpack.decode(lzma.decompress(file.read_bytes()))
 
 
-def test_a_backup_of_0_4_shows_what_it_showed_then(tmp_path):
-    data, _, shown = site_of_0_4()
+@pytest.mark.parametrize("version", [7, 8])
+def test_a_backup_shows_what_it_showed_then(tmp_path, version):
+    data, _, shown = site_of(version)
     (file := tmp_path / "backup").write_bytes(data)
     backup_file.check(file)
     state = asyncio.run(with_lone_etcd(tmp_path, file, backup._replay))
     pages = backup_file.pages(file, backup_file.extent(file))
     history = [sealed for page in pages for sealed in msgpack.decode(page, type=Page).records]
     assert len(history) == state.ledger.history.head.link.serial > 0
-    assert not [*recordings.differences(views(state, history[::-1]), shown)]
+    recording = recordings.Recording(str(version), b"", [], history[::-1], shown)
+    assert not recordings.changes(state, recording)
 
 
-@pytest.mark.parametrize("version", [6, 7])
+@pytest.mark.parametrize("version", [6, 7, 8])
 def test_the_file_is_sound_and_finds_every_job(tmp_path, version):
     of_0_3 = lzma.decompress((stored_backup.FOLDER / "format-6.history.db.xz").read_bytes())
-    (file := tmp_path / "history.db").write_bytes(of_0_3 if version == 6 else site_of_0_4()[1])
+    (file := tmp_path / "history.db").write_bytes(of_0_3 if version == 6 else site_of(version)[1])
     with closing(Database.open(file, "rwc").made()) as database:
         rows = database.sql.execute("SELECT sealed FROM records ORDER BY serial")
         envelopes = [envelope_of(sealed) for (sealed,) in rows]

@@ -1,4 +1,4 @@
-"""The records of format 7 open whole. If this fails, extend `scheduler/upgrade/records`."""
+"""The records of formats 7 and 8 open whole. If this fails, extend `scheduler/upgrade/records`."""
 
 import json
 from itertools import product
@@ -16,7 +16,6 @@ from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.invariants import loaded, validate
 from tests.scheduler.upgrade import fields, recordings
-from tests.scheduler.upgrade.views import views
 
 HELD_IN_USAGE = "/usage/rows/held_accelerators:", "/recent usage/rows/held_accelerators:"
 SHARES = 6
@@ -24,7 +23,7 @@ SHARES = 6
 
 def test_the_migration_names_every_field_that_is_no_longer_stored_as_it_was():
     """Even one that no recording has. A kind that is gone needs only the field that held it."""
-    then = json.loads((recordings.FOLDER / "format-7.fields.json").read_text())
+    then = json.loads((recordings.FOLDER / "format-8.fields.json").read_text())
     now, kinds = fields.described(), fields.kinds()
     steps = "".join(file.read_text() for file in Path(records.__file__).parent.glob("*.py"))
 
@@ -62,7 +61,7 @@ def ignored(given, kept, path=""):
 
 @pytest.mark.parametrize("share", range(SHARES))
 def test_nothing_is_dropped_unless_the_migration_drops_it(share):
-    for recording in recordings.states()[share::SHARES]:
+    for recording in recordings.states(share, SHARES):
         for piece in filter(None, migration.snapshot(recording.snapshot)):
             part = piece[HEADER_BYTES + 1 :]
             assert not {*ignored(msgpack.decode(part), msgpack.decode(part, type=snapshot.Part))}
@@ -74,13 +73,13 @@ def test_nothing_is_dropped_unless_the_migration_drops_it(share):
 
 
 @pytest.mark.parametrize("share", range(SHARES))
-def test_users_see_what_0_4_showed_them(share):
+def test_users_see_what_that_release_showed_them(share):
     """For a change that is meant, see `CHANGED_VIEWS`."""
-    for recording in recordings.states()[share::SHARES]:
+    for recording in recordings.states(share, SHARES):
         validate(state := recordings.migrated(recording))
         assert digest(loaded(snapshot.encode(state))) == digest(state)
-        wrong = [*recordings.differences(views(state, recording.history), recording.views)]
-        if state.orphans:  # those that a restore left have no tickets, and are no longer jobs
+        wrong = recordings.changes(state, recording)
+        if state.orphans and not recording.is_of_0_5:  # they have no tickets, so are no longer jobs
             names = {job for own in state.orphans.values() for job in own}
             names |= {job.partition("_")[0] for job in names}
             of_orphans = *(f"/jobs/{it}{end}" for it in names for end in ":/"), *HELD_IN_USAGE
@@ -91,7 +90,7 @@ def test_users_see_what_0_4_showed_them(share):
 @pytest.mark.parametrize("share", range(SHARES))
 def test_today_s_rules_see_every_attempt_to_its_end(share):
     """Also after a restore. The driver checks the invariants after each entry."""
-    for recording, is_restored in product(recordings.states()[share::SHARES], (False, True)):
+    for recording, is_restored in product(recordings.states(share, SHARES), (False, True)):
         site = Driver()
         state = site.state = recordings.migrated(recording)
         ledger, placed = state.ledger, {job.id: job.attempt for job in state.placed()}

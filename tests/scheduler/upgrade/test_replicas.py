@@ -26,7 +26,6 @@ from tests.scheduler.simulation.nodes import START_S, Network, Node
 from tests.scheduler.simulation.store import Store
 from tests.scheduler.test_formats import follow
 from tests.scheduler.upgrade import recordings
-from tests.scheduler.upgrade.views import views
 from tests.store.members import running_members
 from tests.waiting import DEADLINE_S
 
@@ -58,7 +57,7 @@ async def put(store, values, present=()):
         await store.transact([], [*(Put(*each) for each in batch), head])
 
 
-@pytest.mark.parametrize("number", [0, 3, 5, 7])
+@pytest.mark.parametrize("number", [0, 3, 5, 7, 8, 9])
 def test_a_real_store_opens_whole_though_the_old_leader_goes_on_writing(tmp_path, number):
     old = recordings.logs()[number]
 
@@ -68,8 +67,7 @@ def test_a_real_store_opens_whole_though_the_old_leader_goes_on_writing(tmp_path
             early = await follow(log := Log(members.new_client()))
             await put(members.store, stored(old), present=first)
             ledger = (await follow(log, early)).state.ledger
-            shown = await asyncio.to_thread(views, early.state, old.history)
-            assert not [*recordings.differences(shown, old.views)]
+            assert not await asyncio.to_thread(recordings.changes, early.state, old)
 
             after = ledger.epoch, ledger.position
             entry = Entry(after[0] + 1, after[1] + 1, 0, ledger.at_s, (), ledger.uptime_s)
@@ -86,7 +84,7 @@ async def replaying_process():
         while True:
             for child in psutil.Process().children():
                 with suppress(psutil.Error):
-                    if str(old_release.ARCHIVE) in child.cmdline():
+                    if str(old_release.RELEASE_0_5.archive) in child.cmdline():
                         return child
             await asyncio.sleep(0.001)
 
@@ -112,11 +110,11 @@ def test_a_replay_that_is_killed_or_called_off_leaves_nothing_behind(tmp_path):
 
             return (await follow(log, follower)).state
 
-    assert not [*recordings.differences(views(asyncio.run(story()), old.history), old.views)]
+    assert not recordings.changes(asyncio.run(story()), old)
 
 
 class Site:
-    """Three replicas on simulated time. Release 0.4 really replays each log, but only once."""
+    """Three replicas on simulated time. Each old log is really replayed, but only once."""
 
     def __init__(self, seed, keys, monkeypatch, restored_s=0):
         self.timeline = Timeline(seed)
@@ -158,7 +156,7 @@ class Site:
 
 
 @pytest.mark.parametrize("restored_s", [0, int(START_S) + 10**7], ids=["upgraded", "restored"])
-@pytest.mark.parametrize("number", range(8))
+@pytest.mark.parametrize("number", range(10))
 def test_they_agree_in_spite_of_crashes_and_soon_need_the_old_release_no_more(
     number, restored_s, monkeypatch
 ):
@@ -187,11 +185,11 @@ def test_they_agree_in_spite_of_crashes_and_soon_need_the_old_release_no_more(
 
 
 def test_no_snapshot_is_written_that_an_old_entry_could_follow(monkeypatch):
-    """Today's release could not apply that entry, and 0.4 could not load that snapshot."""
+    """Today's release could not apply that entry, and 0.5 could not load that snapshot."""
     old = recordings.logs()[-1]
     monkeypatch.setattr(Log, "append", lambda *_: asyncio.sleep(1.0, False))  # it always loses
     monkeypatch.setattr(Leadership, "leading", True)
     with closing(Site(0, stored(old, entries=100), monkeypatch)) as site:
         site.wait(60.0)
         assert all(node.replica.peers.digests for node in site.network.nodes)
-        assert site.snapshot_format == 7
+        assert site.snapshot_format == 8

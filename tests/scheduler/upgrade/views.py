@@ -1,4 +1,4 @@
-"""What users and agents see of a state and its history. `recorder` ran this under 0.4 too."""
+"""What users and agents see of a state and its history. `recorder` ran this under 0.5 too."""
 
 import asyncio
 from types import SimpleNamespace

@@ -1,6 +1,5 @@
-"""Turns a snapshot of format 7, or an earlier record of the history, into today's format."""
+"""Turns a snapshot of format 8, or an earlier record of the history, into today's format."""
 
-import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -8,15 +7,10 @@ from msgspec import msgpack
 
 from hocket.model.formats import STATE
 from hocket.model.frames import HEADER_BYTES, frame
-from hocket.scheduler.upgrade.records import Record, Snapshot, drop, jobs, ledger, logins, servers
+from hocket.scheduler.upgrade import old_history
+from hocket.scheduler.upgrade.records import Record, Snapshot, jobs, ledger, servers
 
 _RECORDS_A_STEP = 100
-_OUT_OF_MEMORY = re.compile(r"(it|\S+ as a whole) ran out of memory")
-# An attempt that began under format 1 or 5 could take these into the history, where none is read.
-_NOTES: tuple[str, ...]
-_NOTES = "command_finished", "left_steps", "forgotten_task", "failed", "crashed_s", "first_failed"
-_NOTES += "awaits_cause", "open_stop", "checkpoint_changed", "had_trainers", "counted_s"
-_NOTES += ("early_outcome",)
 
 
 def snapshot(data: bytes) -> Iterator[bytes]:
@@ -27,7 +21,6 @@ def snapshot(data: bytes) -> Iterator[bytes]:
         yield b""
     ledger.migrate(whole)
     servers.migrate(whole)
-    logins.migrate(whole)
     head = {"ledger": whole.ledger, "servers": whole.servers, "finished": whole.finished}
     yield _part("_Head", **head)
     yield _part("_Recipes", recipes=whole.recipes)
@@ -49,18 +42,10 @@ def history_record(body: bytes) -> bytes:
     if "jobs" not in record:
         ledger.migrate_reading(record)
     for job in record.get("jobs", ()):
-        if body[0] == 6:
-            _add_cause(job)
-        drop(job.get("latest", {}), *_NOTES)
+        if body[0] < 8:
+            old_history.migrate(job, body[0])
         jobs.migrate(job)
     return STATE.encode(record)
-
-
-def _add_cause(job: Record) -> None:
-    """Format 6, the first with a history, differs from 7 only in that it had this in words."""
-    outcome = job.get("latest", {}).get("outcome", {})
-    if _OUT_OF_MEMORY.match(outcome.get("reason") or job.get("reason", "")):
-        outcome["out_of_memory"] = True
 
 
 def _parts(data: bytes) -> Iterator[Record]:

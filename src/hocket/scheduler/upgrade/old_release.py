@@ -1,8 +1,8 @@
-"""Has release 0.4 replay an earlier log, in a process of its own.
+"""Has the earlier releases replay their logs, each in a process of its own.
 
-Users and agents have acted on what each entry did, so only the rules of its time may apply it. The
-result depends on nothing but the log, so every replica gets the same state. Nothing is written to
-the store, so a crash at any moment costs only time.
+Users and agents have acted on what each entry did, so only the rules of its time may apply it. Each
+release hands a snapshot to the next. The result depends on nothing but the log, so every replica
+gets the same state. Nothing is written to the store, so a crash at any moment costs only time.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import sys
 from asyncio.subprocess import PIPE
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import msgpack
 
@@ -23,8 +24,26 @@ from hocket.scheduler.upgrade import migration
 
 logger = logging.getLogger(__name__)
 
-ARCHIVE = Path(__file__).with_name("release_0_4.pyz")
-ARCHIVE_SHA256 = "be27a2ebade57785629cdf78b4b26a0e49dadba3b238bae51e84cd2b10a67650"
+
+class Release(NamedTuple):
+    name: str
+    version: int  # of the snapshots that it writes
+    archive: Path
+    sha256: str
+
+
+RELEASE_0_4 = Release(
+    "0.4",
+    7,
+    Path(__file__).with_name("release_0_4.pyz"),
+    "be27a2ebade57785629cdf78b4b26a0e49dadba3b238bae51e84cd2b10a67650",
+)
+RELEASE_0_5 = Release(
+    "0.5",
+    8,
+    Path(__file__).with_name("release_0_5.pyz"),
+    "fc607e429b9e67f12146b7bc3fa60e19c200f2eac496c70503e549cf1fcadb1b",
+)
 
 
 class ReplayFailed(Exception):
@@ -50,10 +69,17 @@ async def upgraded(chunks: Sequence[bytes], entries: Sequence[bytes]) -> State:
 
 
 async def replayed(chunks: Sequence[bytes], entries: Sequence[bytes]) -> bytes:
-    """A snapshot of format 7."""
-    _check_archive()
+    """A snapshot of format 8."""
+    older = [entry for entry in entries if entry[0] <= RELEASE_0_4.version]
+    if older or (chunks and chunks[0][HEADER_BYTES] <= RELEASE_0_4.version):
+        chunks = [await _run(RELEASE_0_4, chunks, older)]
+    return await _run(RELEASE_0_5, chunks, entries[len(older) :])
+
+
+async def _run(release: Release, chunks: Sequence[bytes], entries: Sequence[bytes]) -> bytes:
+    _check_archive(release)
     process = await asyncio.create_subprocess_exec(
-        sys.executable, ARCHIVE, stdin=PIPE, stdout=PIPE, stderr=PIPE
+        sys.executable, release.archive, stdin=PIPE, stdout=PIPE, stderr=PIPE
     )
     try:
         snapshot, errors = await process.communicate(msgpack.encode((chunks, entries)))
@@ -61,12 +87,14 @@ async def replayed(chunks: Sequence[bytes], entries: Sequence[bytes]) -> bytes:
         if process.returncode is None:
             process.kill()
             await process.wait()
-    if process.returncode:
-        last_line = errors.decode(errors="replace").strip().rpartition("\n")[2]
-        raise ReplayFailed(f"release 0.4 ended with status {process.returncode}: {last_line}")
+    last_line = errors.decode(errors="replace").strip().rpartition("\n")[2]
+    if status := process.returncode:
+        raise ReplayFailed(f"release {release.name} ended with status {status}: {last_line}")
+    if last_line:
+        logger.warning("Release %s says of its log: %s", release.name, last_line)
     return snapshot
 
 
-def _check_archive() -> None:
-    if hashlib.sha256(ARCHIVE.read_bytes()).hexdigest() != ARCHIVE_SHA256:
-        raise ReplayFailed(f"{ARCHIVE} is damaged; install Hocket again")
+def _check_archive(release: Release) -> None:
+    if hashlib.sha256(release.archive.read_bytes()).hexdigest() != release.sha256:
+        raise ReplayFailed(f"{release.archive} is damaged; install Hocket again")

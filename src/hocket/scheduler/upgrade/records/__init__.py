@@ -1,13 +1,13 @@
-"""How each kind of record has changed since format 7.
+"""How each kind of record has changed since format 8.
 
 A record is plain data, as MessagePack has it, and is changed in place. A struct is a dict, which
 usually lacks the fields that had their defaults. One that is `array_like` is a list. The fields of
-format 7, with their defaults, are in `tests/scheduler/upgrade/format-7.fields.json`.
+format 8, with their defaults, are in `tests/scheduler/upgrade/format-8.fields.json`.
 
 A new field with a fitting default needs nothing here. One that was renamed, moved or dropped must
 be taken out of the record, or `tests/scheduler/upgrade` fails.
 
-`ledger`, `servers` and `logins` run first, and see the whole snapshot with its jobs in format 7.
+`ledger` and `servers` run first, and see the whole snapshot with its jobs in format 8.
 `jobs` and what it calls see only one job, since they serve the history too.
 """
 

@@ -1,8 +1,7 @@
-"""How `Exit` has changed since format 7. Agents and their shims store exits too."""
+"""How `Exit` has changed since format 8. Agents and their shims store exits too."""
 
-from hocket.scheduler.upgrade.records import Record, drop
+from hocket.scheduler.upgrade.records import Record
 
 
 def migrate(end: Record) -> None:
     """Of a task that was gone, or had succeeded, while its attempt went on."""
-    drop(end, "unreached", "cut_from", "cut_off")

@@ -1,10 +1,9 @@
-"""How `Row` has changed since format 7."""
+"""How `Row` has changed since format 8."""
 
-from hocket.scheduler.upgrade.records import Record, drop, exits
+from hocket.scheduler.upgrade.records import Record, exits
 
 
 def migrate(row: Record) -> None:
-    drop(row, "silence", "age_s")
     for name in "exit", "success":
         if row.get(name):
             exits.migrate(row[name])

@@ -1,4 +1,4 @@
-"""How `JobSpec` has changed since format 7."""
+"""How `JobSpec` has changed since format 8."""
 
 from msgspec import msgpack
 
