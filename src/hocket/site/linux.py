@@ -7,6 +7,8 @@ import ctypes
 import os
 import stat
 import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 SI_QUEUE = -1  # the code of a signal that is queued, by which it is told from one of `kill`
 P_PIDFD = 3  # for `os.waitid`
@@ -14,7 +16,8 @@ P_PIDFD = 3  # for `os.waitid`
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434  # on every processor
 _MFD_CLOEXEC = 1
 _AT_STATX_DONT_SYNC, _STATX_TYPE_AND_INO = 0x4000, 0x101
-_STATX = struct.Struct("28xH2xQ216x")  # its mode and inode
+_STATX = struct.Struct("28xH2xQ96xQ112x")  # its mode, inode and device
+_CAPABILITIES_VERSION = 0x20080522
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -29,12 +32,30 @@ def disconnect(connection: int) -> None:
     _checked(_libc.connect(connection, no_address, len(no_address)))
 
 
-def inode_of_pipe(path: str) -> int | None:
-    """None for any other file. Unlike `stat`, it never waits for a file server."""
+def identity_of_pipe(path: str) -> int | None:
+    """Its device and inode, or None for any other file. It never waits for a file server."""
     found = ctypes.create_string_buffer(_STATX.size)
     _checked(_libc.statx(-1, os.fsencode(path), _AT_STATX_DONT_SYNC, _STATX_TYPE_AND_INO, found))
-    mode, inode = _STATX.unpack(found.raw)
-    return int(inode) if stat.S_ISFIFO(mode) else None
+    mode, inode, device = _STATX.unpack(found.raw)
+    return int(device << 64 | inode) if stat.S_ISFIFO(mode) else None
+
+
+@contextmanager
+def with_file_rights_of(uid: int, gid: int) -> Iterator[None]:
+    """The calling thread, of root's, reaches files as that account, and has no capabilities."""
+    header, own = (ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()
+    _checked(_libc.capget(header, own))
+    none = (ctypes.c_uint32 * 6)(0, own[1], own[2], 0, own[4], own[5])  # of the effective ones
+    own_gid, own_uid = _libc.setfsgid(gid), _libc.setfsuid(uid)
+    try:
+        if _libc.setfsuid(uid) != ctypes.c_int(uid).value:  # it tells only of the one before
+            raise PermissionError(f"cannot act as account {uid}")
+        _checked(_libc.capset(header, none))
+        yield
+    finally:
+        _libc.setfsuid(own_uid)
+        _libc.setfsgid(own_gid)
+        _checked(_libc.capset(header, own))
 
 
 def pidfd_open(pid: int) -> int:

@@ -5,6 +5,7 @@ import errno
 import os
 from contextlib import suppress
 
+from hocket.agent.shim.as_the_job import serve_account
 from hocket.agent.shim.orders import TMPFS, Orders
 from hocket.agent.shim.shm import mount_privately, own_ipc
 from hocket.agent.shim.tags import seal
@@ -23,7 +24,8 @@ def isolate(orders: Orders, tag: int) -> None:
             os.sched_setaffinity(0, orders["limits"]["cores"])
     if not orders["cgroup"]:
         seal(tag, runs_as_root=not (orders["account"] or os.geteuid()))
-    if orders["account"]:
+    if account := orders["account"]:
+        serve_account(account["uid"], account["gid"], account["groups"])
         _join_new_keyring()
     if orders["private_shm"]:
         mount_privately(TMPFS)

@@ -9,6 +9,7 @@ from contextlib import suppress
 from operator import itemgetter
 from pathlib import Path
 
+from hocket.agent.shim.as_the_job import as_the_job
 from hocket.agent.shim.rank_directory import MOST_RANKS, Rank, RankDirectory
 from hocket.agent.timeouts import PEERS_AWAITED_S
 from hocket.gate.channel import SENT_DESTINATIONS, Sent
@@ -37,9 +38,9 @@ class TappedTraffic:
             if reader.has_ended():
                 self._orders.pop(self._readers.pop(path), None)
                 reader.close()
-                with suppress(OSError):
+                with suppress(OSError), as_the_job():
                     path.unlink()
-        with suppress(OSError), os.scandir(self._folder) as entries:
+        with suppress(OSError), as_the_job(), os.scandir(self._folder) as entries:
             for entry, _ in zip(entries, range(_MOST_FILES), strict=False):
                 is_new = entry.name.startswith(FILE_PREFIX) and Path(entry) not in self._readers
                 if is_new and len(self._readers) < MOST_TAPS:

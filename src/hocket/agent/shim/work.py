@@ -8,6 +8,8 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from hocket.agent.shim.as_the_job import as_the_job
+
 _DIFFERS_BY_SERVER = re.compile(  # without the user's meaning to give each other work
     r"(HOCKET|SLURMD?|PET|APPTAINER|SINGULARITY|ENROOT|XDG|NCCL|GLOO|UCX|FI|TRITON|WANDB)_.*"
     r"|.*(RANK|VISIBLE_DEVICES|PORT|ADDR|CACHE(_DIR|_PATH)?|EXTENSIONS_DIR)"
@@ -56,20 +58,19 @@ def _time_stamps() -> str:
 def program_source(pid: int, arguments: list[str]) -> str:
     """The start of the script or module that these arguments name, as that process would find it.
 
-    It is empty unless that is a plain file, which is the process's own or which anyone may read.
+    It is empty unless that is a plain file, which the job may read.
     """
     names = (
         f"{word.replace('.', '/')}.py" if before == "-m" else word
         for before, word in zip(["", *arguments], arguments, strict=False)
     )
     name = next((it for it in names if it.endswith((".py", ".sh"))), "")
-    process = Path(f"/proc/{pid}")
     with suppress(OSError), ExitStack() as stack:
-        found = os.open(f"{process}/{'root' if name.startswith('/') else 'cwd'}/{name}", os.O_PATH)
-        stack.callback(os.close, found)
-        status = os.fstat(found)
-        may_read = status.st_uid == process.stat().st_uid or status.st_mode & stat.S_IROTH
-        if stat.S_ISREG(status.st_mode) and status.st_size and may_read:
+        start = os.open(f"/proc/{pid}/{'root' if name.startswith('/') else 'cwd'}", os.O_PATH)
+        stack.callback(os.close, start)
+        stack.enter_context(as_the_job())
+        stack.callback(os.close, found := os.open(name.lstrip("/"), os.O_PATH, dir_fd=start))
+        if stat.S_ISREG((status := os.fstat(found)).st_mode) and status.st_size:
             with Path(f"/proc/self/fd/{found}").open(errors="replace") as file:
                 return file.read(_MOST_SOURCE_BYTES)
     return ""
