@@ -11,6 +11,7 @@ from hocket.model.spec import JobSpec
 
 MEETS_VARIABLE = "HOCKET_MEETS_OTHER_JOBS"
 
+_MOST_LETTERS = 256  # of a count, since each default within it is read anew
 _NODES = patterns.lazy(r"""(?:--nnodes|--num[-_]machines|PET_NNODES(?==))[=\s]+["']?([^\s"';)]+)""")
 _ASSIGNMENT = patterns.lazy(r"""\b(\w+)=["']?([^\s"';]*)""")
 _VARIABLE = patterns.lazy(r"\$\{?(\w+)(?::?[-=]([^}]*))?\}?")  # with its default
@@ -38,7 +39,7 @@ def may_meet_other_jobs(spec: JobSpec, scripts: Iterable[str] = ()) -> bool:
     while counts:
         if _OWN_COUNT.fullmatch(count := counts.pop()):
             continue
-        if not (variable := _VARIABLE.fullmatch(count)):
+        if len(count) > _MOST_LETTERS or not (variable := _VARIABLE.fullmatch(count)):
             return True
         name, default = variable.groups()
         if name not in values and not default:

@@ -10,6 +10,7 @@ from hocket.model import patterns
 
 BARE_OPTION = patterns.lazy(r"-\w|--[\w-]+")  # the next word may be its value
 
+_MOST_OWN_WORDS = 32  # of one wrapper
 _OF_ANY = "ilqv"
 _SHORT_SWITCHES = {
     "python": "uBEIOPSs",
@@ -68,7 +69,9 @@ def names_no_program(words: Sequence[str]) -> bool:
         is_own = takes_a_value or word.startswith("-") or _OPERAND.fullmatch(word)
         if not (is_own or is_a_wrapper(word.rpartition("/")[2])):
             return False
-        takes_a_value = bool(BARE_OPTION.fullmatch(word)) and not ends_with_a_switch(words[:count])
+        takes_a_value = bool(BARE_OPTION.fullmatch(word)) and not ends_with_a_switch(
+            words[max(0, count - _MOST_OWN_WORDS) : count]
+        )
     return not takes_a_value
 
 

@@ -7,6 +7,7 @@ both sets its PATH anew and has that very program start srun. Any other is a war
 """
 
 import re
+from functools import cached_property
 from pathlib import Path
 
 from hocket.agent.shim.batch_folder import SCRIPT_FILE, BatchOrders
@@ -20,6 +21,9 @@ _OF_ANY_PROGRAM = re.compile(  # as from coreutils, xargs or a shell
     rb"(?m)^(?:\S*/)?([\w.-]{1,64}): [\w :]{0,40}\W{0,3}srun\W{0,3}: "
     rb"(?:No such file|(?:command )?not found)"
 )
+_END_OF_COMMAND = re.compile(r"[;:|&]")
+_UP_TO_ITS_LAST_SRUN = re.compile(r".*\b(?=srun )")
+_WORD = re.compile(r"(?<![\w.-])[\w.-]++(?= )")
 _OVERLAP_BYTES = 256  # a shell may write one complaint in several parts
 
 
@@ -40,12 +44,20 @@ class MissingSrun:
             if b"srun" in text:
                 programs = set(_OF_ANY_PROGRAM.findall(text))
                 self.is_suspected |= bool(programs)
-                self._was_said |= any(map(self._starts_srun, programs))
+                self._was_said |= any(it.decode() in self._starters for it in programs)
                 self._was_said |= bool(self._complaint.search(text))
 
     def has_cost_a_step(self) -> bool:
         return self._was_said
 
-    def _starts_srun(self, program: bytes) -> bool:
-        line = rf"(?m)^[^#\n]*(?<![\w.-]){re.escape(program.decode())} [^;:|&\n]*\bsrun "
-        return bool(SETS_PATH_ANEW.search(self._script) and re.search(line, self._script))
+    @cached_property
+    def _starters(self) -> set[str]:
+        """The words that stand before an srun in one command, if the script sets its PATH anew."""
+        found = set[str]()
+        for line in self._script.split("\n") if SETS_PATH_ANEW.search(self._script) else ():
+            code_letters = len(line.partition("#")[0])  # before any comment, from this command on
+            for command in _END_OF_COMMAND.split(line):
+                if before := _UP_TO_ITS_LAST_SRUN.match(command):
+                    found.update(_WORD.findall(before[0][: max(0, code_letters)]))
+                code_letters -= len(command) + 1
+        return found

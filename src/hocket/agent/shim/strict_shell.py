@@ -12,6 +12,7 @@ The command's own output goes to the standard error. Text is only inserted, betw
 
 import re
 
+_MOST_REREAD_LETTERS = 32_768
 _BEGAN, _ENDED = "hocket-began", "hocket-ended"
 _SHELL = 'command -v bash >/dev/null && exec bash --posix "$@"; exec /bin/sh "$@"'
 _FUNCTIONS = """exec {number}>&1 >&2
@@ -44,8 +45,11 @@ _TEST = re.compile(r"(!|\[\[?|test)\s|\(\(")
 def strictly(text: str) -> list[str]:
     """The command line that runs it."""
     (reader := _Reader(text)).read_lists("")
-    for at, _, insertion in sorted(reader.insertions, reverse=True):
-        text = text[:at] + insertion + text[at:]
+    pieces, done = list[str](), 0
+    for at, _, insertion in sorted(reader.insertions):
+        pieces += text[done:at], insertion
+        done = at
+    text = "".join([*pieces, text[done:]])
     number = next((it for it in "9876543" if not re.search(f"{it}[<>]", text)), "9")
     start = _FUNCTIONS.format(number=number, began=_BEGAN, ended=_ENDED)
     options = ["-eu", *("-o", "pipefail") * reader.has_pipe, "-c"]
@@ -72,6 +76,7 @@ class _Reader:
         self.has_pipe = False
         self._text, self._at = text, 0
         self._documents: list[re.Pattern[str]] = []  # the here-documents that follow this line
+        self._reread = 0  # letters
 
     def read_lists(self, closer: str) -> None:
         goes_on = closer != "esac" or self._skip_pattern()
@@ -168,12 +173,18 @@ class _Reader:
         return self._skip_arithmetic("((")
 
     def _skip_arithmetic(self, opening: str) -> bool:
-        """Unless it turns out to be a subshell in a subshell."""
+        """Unless it turns out to be a subshell in a subshell.
+
+        Each level of those doubles the work, so too many raise `ValueError`.
+        """
         at, known = self._at, len(self.insertions)
         if self._take(opening):
             self._skip_to(")", "(")
             if self._take(")"):
                 return True
+            self._reread += self._at - at
+            if self._reread > _MOST_REREAD_LETTERS:
+                raise ValueError("it has too many subshells that begin with `((`; write `( (`")
         self._at, self.insertions[known:] = at, []
         return False
 
