@@ -399,7 +399,6 @@ WindowKind = Literal[
     "no quorum",  # no intact majority of the store can meet
     "tolerable",  # something is broken, but there is a quorum and there are free slots
     "failover",  # it begins when the leader is lost
-    "no excuse",  # no fault that is already in force may make a new job fail
     "full store",  # etcd refuses every write, and nothing else is wrong
     "one leader",  # nothing is wrong but a hostile user, who must not bring about an election
     "no power-offs",  # the limits of automatic fencing forbid any

@@ -185,7 +185,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P1", "none was lost", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(1,))]),
     ("P1", "none was lost", [END], [FAILED, CUT_OFF]),
     ("P1", "none was lost", [END, RUNNING], [FAILED, CUT_OFF]),
-    ("P1", "none was lost", [END], [FAILED, POWER_CUT, Window("no excuse", 0.5, 2.0)]),
+    ("P1", "none was lost", [END], [FAILED, POWER_CUT]),
     ("P1", "none was lost", [RUNNING, END], [NOT_IN_INVENTORY, AGENT_KILLED]),
     ("P1", "none was lost", NEVER_RAN, [FAILED, AGENT_KILLED]),
     ("P1", "restarts left", [SUBMIT, END], [RESTARTABLE, FAILED]),
@@ -353,7 +353,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
 EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P7", [], [accept(2.1, version=2), SHIM_PAUSED]),
     ("P2", [SUBMIT], [RESUMES, AGAIN, LAST_CUT]),
-    ("P1", [END], [FAILED, POWER_CUT]),
+    ("P1", [END], [FAILED, replace(POWER_CUT, began_s=1.5)]),
     ("P1", [END, RUNNING], [FAILED, FULL_DISK]),
     ("P3", [], [OTHER]),
     ("P7", [], [*PLACED_ANEW, accept(4.9, version=2)]),

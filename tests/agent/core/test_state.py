@@ -31,7 +31,6 @@ from hocket.agent.core.state import AgentState
 from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Peer, Pong, Status, TaskStatus
 from hocket.model.parts import Part
 from tests.agent.launches import launch
-from tests.known_bugs import known_bug, the_bug
 
 ONE = TaskId("1", 1)
 DONE = Exit("exited", 0)
@@ -211,26 +210,22 @@ def said_ready(instructions: list[Instruction]) -> list[str]:
     return [it.job for each in instructions if isinstance(each, Status) for it in each.ready]
 
 
-@known_bug("a task that must wait for its trial is said to be ready")
 def test_a_task_is_ready_only_once_it_would_be_started_at_once() -> None:
     state = AgentState("boot", "here", 29_500, ramps_up=True)
     waiting = [replace(each, standby=True) for each in BURST]
-    with the_bug():
-        assert said_ready(feed(state, desired(1, *waiting))) == ["0", "1", "2"]
+    assert said_ready(feed(state, desired(1, *waiting))) == ["0", "1", "2"]
     assert started(feed(state, desired(2, *BURST[:3], *waiting[3:]))) == ["0", "1", "2"]
     assert said_ready(feed(state, TaskStarted(ONE), TaskLasted(ONE))) == list("34567")
     assert started(feed(state, desired(3, *BURST))) == list("34567")
 
 
-@known_bug("a task that must wait for its trial is said to be ready")
 @pytest.mark.parametrize("is_stopped", [False, True])
 def test_a_ready_task_that_never_starts_leaves_its_trial_to_another(is_stopped: bool) -> None:
     state = AgentState("boot", "here", 29_500, ramps_up=True)
     waiting = [replace(each, standby=True) for each in BURST]
     stopped = [replace(each, stop=True) for each in waiting[:3] if is_stopped]
     said = feed(state, desired(1, *waiting), desired(2, *waiting[3:], *stopped))
-    with the_bug():
-        assert said_ready(said) == ["3", "4", "5"]
+    assert said_ready(said) == ["3", "4", "5"]
     assert started(feed(state, desired(3, *BURST[3:]))) == ["3", "4", "5"]
 
 

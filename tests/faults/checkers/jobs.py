@@ -70,7 +70,10 @@ def _follows_a_part(history: History, key: str, end: Seen) -> bool:
 
 
 def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
-    """A full disk may end a gang that has started in part. Only death may end any other job."""
+    """A full disk may end a gang that has started in part. Only death may end any other job.
+
+    A server that was dead already when the job was placed excuses nothing.
+    """
     calls = history.calls_of[acknowledged.key]
     views = [(call.answered_s, call.seen) for call in calls if call.seen]
     ran = any((seen.attempt, seen.state) == (end.attempt, "running") for _, seen in views)
@@ -80,8 +83,10 @@ def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
     waited = began and not ran and "came back without it" not in end.reason
     kinds = DESTROYING | FULL if waited else DESTROYING
     faults = history.struck(end.servers, from_s, to_s, kinds)
-    strict = any(w.began_s < from_s < w.ended_s for w in history.windows("no excuse"))
-    return any(fault.began_s > from_s or not strict for fault in faults)
+    queued = (it for it in calls if it.seen and it.seen.state == "queued")
+    unplaced_s = [it.sent_s for it in queued if it.seen and it.seen.attempt < end.attempt]
+    placed_after_s = max([from_s, *unplaced_s]) - history.setup.slack_s
+    return any(fault.began_s > placed_after_s for fault in faults)
 
 
 def never_twice(history: History) -> Iterator[str]:
@@ -210,7 +215,7 @@ def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
     servers = history.ordered_to[job, attempt]
     from_s, to_s = _span_s(history, key, attempt)
     size = max((call.order.servers for call in history.calls_of[key] if call.order), default=0)
-    was_on_standby = size > 1 and (job, attempt) not in history.told_to_start
+    was_on_standby = (job, attempt) not in history.told_to_start
     if was_on_standby and _could_go_unheard(history, size, servers, from_s, to_s):
         return True
     if history.struck(servers, from_s, to_s, {"full disk", "failed hook"}):
@@ -222,7 +227,7 @@ def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
 def _could_go_unheard(
     history: History, size: int, ordered: set[int], from_s: float, to_s: float
 ) -> bool:
-    """A fault could have kept one of a gang's agents, ordered or not, from being ready."""
+    """A fault could have kept one of a job's agents, ordered or not, from being ready."""
     since_s = from_s - TOLERATING_S if ordered else from_s  # an agent takes time to come back
     harmless = SPARING_AGENTS if ordered else SPARING_AGENTS | FULL
     return any(

@@ -199,8 +199,7 @@ def gang_on_standby(scene: Scene) -> None:
 
 def gang_waits(scene: Scene) -> None:
     """A gang has started in part, and its last agent is away for longer than any timeout."""
-    with scene.faults.window("no excuse"):
-        job, server = _start_all_but_one(scene, restarts=0)
+    job, server = _start_all_but_one(scene, restarts=0)
     expect("silence", lambda: scene.rig.clients.operator.servers()[server].state == "silent")
     scene.wait(BEYOND_EVERY_LEASE_S)
     scene.faults.kill_agent(server)
@@ -212,8 +211,7 @@ def gang_waits(scene: Scene) -> None:
 def outage_while_starting(scene: Scene) -> None:
     """A gang's last server is silent for a few seconds before and after a long outage."""
     rig, faults = scene.rig, scene.faults
-    with faults.window("no excuse"):
-        job, server = _start_all_but_one(scene, restarts=0)
+    job, server = _start_all_but_one(scene, restarts=0)
     expect("silence", lambda: rig.clients.operator.servers()[server].state == "silent")
     scene.wait(1.5)
     followers = rig.others(rig.leader())

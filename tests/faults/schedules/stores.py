@@ -93,10 +93,9 @@ def cold_start(scene: Scene) -> None:
     faults.cut_power(rig.servers, rig.replicas)
     faults.restart(*early)
     scene.wait(PLANNERS_LOAD_S)
-    with faults.window("no excuse"):
-        faults.restart(last)
-        list(scene.helpers.map(submit_as_soon_as_possible, [*rig.replicas] * 10))
-        scene.wait(3)
+    faults.restart(last)
+    list(scene.helpers.map(submit_as_soon_as_possible, [*rig.replicas] * 10))
+    scene.wait(3)
 
 
 def far_behind(scene: Scene) -> None:

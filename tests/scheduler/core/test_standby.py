@@ -10,7 +10,6 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, Driver
 
 PAIR = JobSpec(("train",), 16)
@@ -59,16 +58,13 @@ def test_no_task_starts_until_all_servers_are_ready_at_once(site: Driver) -> Non
     assert on_standby(site) == [False, False] and site.state.changes.servers == {0, 1}
 
 
-@known_bug("a job of one server starts in one phase")
 def test_a_job_of_one_server_starts_only_once_that_is_ready(site: Driver) -> None:
     site.place(job := site.submit(JobSpec(("train",), 8)), 0)
-    with the_bug():
-        assert on_standby(site) == [True]
+    assert on_standby(site) == [True]
     site.ready(job, 0)
     assert on_standby(site) == [False] and site.state.changes.servers == {0}
 
 
-@known_bug("a job of one server starts in one phase")
 @pytest.mark.parametrize("fault", [fall_silent, check_health, fill_the_disk, reboot, be_fenced])
 def test_a_job_that_was_placed_on_a_dead_server_is_queued_again_and_pays_nothing(
     site: Driver, fault: Callable[[Driver], None]
@@ -77,8 +73,7 @@ def test_a_job_that_was_placed_on_a_dead_server_is_queued_again_and_pays_nothing
     site.wait(100)
     fault(site)
     site.do(commands.AbortGang(job, 1))
-    with the_bug():
-        assert (site.state_of(job), site.busy_slots) == ("queued", [0, 0, 0, 0])
+    assert (site.state_of(job), site.busy_slots) == ("queued", [0, 0, 0, 0])
     assert site.state.jobs[job].totals.accelerator_s == 0
 
 

@@ -1,8 +1,8 @@
 """When the site's prolog and epilog run, and what waits for them. No I/O and no clock.
 
 A launch's prolog runs once its slots are free, and the launch is neither ready nor started until
-that has passed. So a job of several servers is still on standby, and can be withdrawn. Every prolog
-is followed by one epilog, whether or not the task began.
+that has passed. So its job is still on standby, and can be withdrawn. Every prolog is followed by
+one epilog, whether or not the task began.
 
 A task's exit is reported without waiting for the epilog, which therefore changes no outcome. The
 next launch waits here instead: no prolog begins while an epilog runs or is due.

@@ -165,6 +165,10 @@ class _Task:
         )
 
 
+def _is_alone(launch: Launch) -> bool:
+    return len(launch.peers) == 1 and not launch.spec.part
+
+
 def _timed(task: TaskStatus, lifetime: Lifetime | None, now_s: float) -> TaskStatus:
     if lifetime is None:
         return task
@@ -410,22 +414,27 @@ class AgentState:
     def _start_what_may(
         self, desired: Desired, launches: dict[TaskId, Launch]
     ) -> Iterator[Instruction]:
+        waiting = {name for name, it in launches.items() if not (it.stop or name in self._tasks)}
+        for ramp_up in self._ramp_ups:
+            ramp_up.keep_only(waiting)
         for name, launch in launches.items():
             if name in self._tasks:
                 continue
             ramp_up = self._ramp_ups[not launch.slots]
-            is_alone = len(launch.peers) == 1 and not launch.spec.part
             if launch.stop or self._is_shutting_down:
                 end = Exit("unstarted", detail=SHUTTING_DOWN * self._is_shutting_down)
                 self._tasks[name] = _Task(launch.places, launch.version, end)
-            elif ramp_up.hands_back and is_alone:
+            elif ramp_up.hands_back and _is_alone(launch):
                 self._tasks[name] = _Task(launch.places, launch.version, HANDED_BACK)
                 yield self._audit(desired, [launch], HANDED_BACK.detail)
             elif not self.hooks.has_passed(name):
                 yield from self.hooks.prepare(name, launch) if self._has_room(launch) else ()
-            elif not launch.standby and self._has_room(launch):
-                if is_alone and (self.hooks.is_clearing or not ramp_up.admit(name)):
+            elif self._has_room(launch):
+                if not (self._is_admitted(launch) or self.hooks.is_clearing):
+                    ramp_up.admit(name)
+                if launch.standby or not self._is_admitted(launch):
                     continue
+                ramp_up.note_start(name)
                 self._tasks[name] = _Task(
                     launch.places,
                     launch.version,
@@ -503,7 +512,13 @@ class AgentState:
                 yield PrepareStop(name, stop)
 
     def _is_ready(self, launch: Launch) -> bool:
-        return self.hooks.has_passed(TaskId(launch.job, launch.attempt)) and self._has_room(launch)
+        """Whether the order to start it would be carried out at once."""
+        has_passed = self.hooks.has_passed(TaskId(launch.job, launch.attempt))
+        return has_passed and self._has_room(launch) and self._is_admitted(launch)
+
+    def _is_admitted(self, launch: Launch) -> bool:
+        admitted = self._ramp_ups[not launch.slots].admitted
+        return not _is_alone(launch) or TaskId(launch.job, launch.attempt) in admitted
 
     def _has_room(self, launch: Launch) -> bool:
         return not self._health.problem and all(

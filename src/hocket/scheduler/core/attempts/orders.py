@@ -20,7 +20,6 @@ class Orders(NamedTuple):
     all_started: bool
     proposed_stop: int
     stop: bool
-    unless_begun: bool
     too_late: bool  # for a task to begin, though the job is not stopping
     command_ended: bool  # it runs once, so the other tasks are to end too
     save: bool
@@ -37,7 +36,6 @@ def orders_of(job: Job) -> Orders:
         all_started=attempt.all_started,
         proposed_stop=attempt.proposal.number if attempt.proposal else 0,
         stop=job.state == "stopping",
-        unless_begun=job.stop_cause == "withdrawal" and attempt.width == 1 and not rows.started,
         too_late=attempt.too_late and job.state == "starting",
         command_ended=job.spec.runs_once and rows[0].phase == "gone",
         save=save,

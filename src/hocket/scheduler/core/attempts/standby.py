@@ -1,10 +1,10 @@
-"""The two phases in which a job of several servers starts.
+"""The two phases in which every job starts.
 
-A task that has begun can never be run again, and waits for its peers only so long. So all tasks are
-at first on standby: their agents say whether they could start them, and start nothing. Once all are
-ready at the same time, all are told to start. Until then the log itself is proof that none has
-begun, so the attempt can be withdrawn whatever has become of its servers. A restore takes that
-proof away.
+A task that may have begun can never be run again, and a server may be dead long before the log
+knows it. So all tasks are at first on standby: their agents say whether they would start them at
+once, and start nothing. Once all are ready at the same time, all are told to start. Until then the
+log itself is proof that none has begun, so the attempt can be withdrawn whatever has become of its
+servers. A restore takes that proof away.
 
 An agent may still go away between its word and the order. So a command that runs once is started
 last, when every other server can take its steps. Those wait for it as long as it takes. For any
@@ -87,7 +87,7 @@ def launch_obstacles(state: State, job: Job) -> Iterator[tuple[int, str]]:
         if server.replica is None:
             if attempt.standby:
                 yield row.server, f"{name} went silent before any task had started"
-        elif attempt.standby or attempt.width == 1 or not _is_coming_back(server):
+        elif attempt.standby or not _is_coming_back(server):
             yield row.server, f"{name} could not start its task ({server.problem})"
 
 

@@ -13,7 +13,6 @@ from hocket.model.messages import Exit
 from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import late_evidence, lifecycle, measuring, orders, outages
 from hocket.scheduler.core.attempts.transitions import judge, move, stop
-from hocket.scheduler.core.state.attempt import NO_OUTCOME
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
@@ -27,7 +26,7 @@ NOT_FOUND = Exit("lost", detail="its agent came back without it")
 
 def started(state: State, *some: Task) -> None:
     measuring.put(state, ((task, measuring.unmeasured_start(state, task)) for task in some))
-    job = unwithdrawn(state, state.jobs[some[0].job])
+    job = state.jobs[some[0].job]
     ranks = (task.node_rank for task in some)
     job = job.with_attempt(rows=job.latest.rows.with_fields(ranks, phase="running", started=True))
     attempt = job.latest
@@ -42,15 +41,6 @@ def started(state: State, *some: Task) -> None:
         move(state, outages.note_running(state, job), "run", "is running")
     else:
         orders.put_job(state, job)
-
-
-def unwithdrawn(state: State, job: Job) -> Job:
-    """Its only server has recovered, and started it before it heard of the withdrawal."""
-    if not orders.orders_of(job).unless_begun:
-        return job
-    state.changes.claimed += job.placement.servers  # an owner may count on its leaving
-    job = job.with_attempt(orders=(), outcome=NO_OUTCOME, stopped_uptime_s=0.0)
-    return move(state, replace(job, reason=""), "resume", "had been started after all")
 
 
 def looped(state: State, task: Task, ungated: bool) -> None:
@@ -134,12 +124,26 @@ def lost(state: State, task: Task, end: Exit) -> None:
 
 
 def withdraw(state: State, job: Job, reason: str) -> None:
-    """Gives up a start. One on standby ends at once, since no agent has anything to stop."""
+    """Gives up a start. One on standby ends at once, since no agent has anything to stop.
+
+    After that it may be running already, which only its agents know.
+    """
+    if not (job.latest.standby or job.latest.rows.started):
+        call_off(state, job, reason)
+        return
     attempt = stop(state, job, "withdrawal", reason).latest
     numbers = attempt.placement.servers if attempt.standby else ()
     left = filter(None, (state.servers[number].task_of(job.id) for number in numbers))
     if ends := [(task, Exit("unstarted")) for task in left]:
         all_gone(state, ends)
+
+
+def call_off(state: State, job: Job, reason: str) -> bool:
+    """No further task may begin, but if all have, the job runs on. Returns whether that is news."""
+    if is_news := job.state == "starting" and not job.latest.too_late:
+        event = f"is called off unless it has begun, since {reason}"
+        orders.put_job(state, job.with_attempt(too_late=True), event)
+    return is_news
 
 
 def _go_on_without(state: State, job: Job, task: Task, end: Exit) -> Job:

@@ -17,7 +17,7 @@ Only `move` changes a job's state, and only `judge` gives it a cause.
 These modules decide when an event happens:
 
     place                       `validator`, on the planner's decision
-    run, resume and `ENDINGS`   `tasks` and `lifecycle`, on agents' reports
+    run and `ENDINGS`           `tasks` and `lifecycle`, on agents' reports
     stop                        `tasks`, `hangs`, `stop_proposals`, `lifecycle`
     cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `recovery`
 """
@@ -41,9 +41,7 @@ from hocket.scheduler.core.state.attempt import Outcome, StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
-Event = Literal[
-    "place", "run", "stop", "resume", "succeed", "fail", "cancel", "requeue", "hold", "release"
-]
+Event = Literal["place", "run", "stop", "succeed", "fail", "cancel", "requeue", "hold", "release"]
 
 TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "queued": {"place": "starting", "cancel": "cancelled", "hold": "held"},
@@ -56,7 +54,6 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "running": {"succeed": "succeeded", "hold": "held", "stop": "stopping"},
     "stopping": {
         "stop": "stopping",  # for a new cause
-        "resume": "starting",  # it was being withdrawn, but had begun
         "succeed": "succeeded",  # it had ended by itself when it was told to save
         "fail": "failed",
         "cancel": "cancelled",

@@ -318,7 +318,7 @@ def new_attempt(
         advice=save_advice.advise(state, job, len(placement.servers)),
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
-        standby=is_gang or bool(job.starts_with),
+        standby=True,
         limit_version=1,
         in_kept_room=bool(job.keeps_until_s),
     )

@@ -4,7 +4,7 @@ Each way to a start checks that: `holds.enqueue`, the `validator`, and the end o
 jobs that wait can be marked as held a few in each entry, from the `agenda`. Running jobs go on.
 """
 
-from hocket.scheduler.core.attempts import holds, orders, tasks
+from hocket.scheduler.core.attempts import holds, tasks
 from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.state.commands import Revoke
 from hocket.scheduler.core.state.credentials import is_revoked
@@ -41,11 +41,7 @@ def advance(state: State, job: Job) -> bool:
 
 def call_off(state: State, job: Job) -> bool:
     """Past `standby` it may be running already, which only its agents know."""
-    if job.latest.standby or job.latest.width == 1:
-        tasks.withdraw(state, job, holds.REVOKED)
-    elif not job.latest.too_late:
-        event = f"is called off unless it has begun, since {holds.REVOKED}"
-        orders.put_job(state, job.with_attempt(too_late=True), event)
-    else:
-        return False
+    if not job.latest.standby:
+        return tasks.call_off(state, job, holds.REVOKED)
+    tasks.withdraw(state, job, holds.REVOKED)
     return True

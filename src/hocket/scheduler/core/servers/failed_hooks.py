@@ -23,5 +23,5 @@ def take_out(state: State, number: int, status: Status) -> None:
         if (is_its_own := task.job == refused_job) and attempt > job.backoff.refused_attempt:
             count = job.backoff.failed_prologs + 1
             job = state.put_job(job.with_backoff(failed_prologs=count, refused_attempt=attempt))
-        if is_its_own or job.latest.standby or (job.latest.width == 1 and not job.starts_with):
+        if is_its_own or job.latest.standby:
             tasks.withdraw(state, job, f"on {name}, {status.problem}")

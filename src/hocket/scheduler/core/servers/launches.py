@@ -52,7 +52,7 @@ def launch_of(state: State, task: Task, keys: Keys) -> Launch:
         taken_ports=gang_ports.of_others(state, job, row.server),
         plan=own_part(job.plan, row.server),
         stop=orders.stop or (orders.command_ended if row.started else too_late),
-        unless_begun=orders.unless_begun or (too_late and not row.started),
+        unless_begun=too_late and not (row.started or orders.stop),
         standby=orders.standby or standby.awaits_its_peers(job, rank),
         awaits_peers=standby.processes_must_wait(job, rank),
         parts=parts.placed(state, job, rank) if launch.spec.part else (),
