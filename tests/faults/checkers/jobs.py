@@ -86,7 +86,7 @@ def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
     queued = (it for it in calls if it.seen and it.seen.state == "queued")
     unplaced_s = [it.sent_s for it in queued if it.seen and it.seen.attempt < end.attempt]
     placed_after_s = max([from_s, *unplaced_s]) - history.setup.slack_s
-    return any(fault.began_s > placed_after_s for fault in faults)
+    return any(fault.kind in FULL or fault.began_s > placed_after_s for fault in faults)
 
 
 def never_twice(history: History) -> Iterator[str]:
@@ -215,7 +215,8 @@ def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
     servers = history.ordered_to[job, attempt]
     from_s, to_s = _span_s(history, key, attempt)
     size = max((call.order.servers for call in history.calls_of[key] if call.order), default=0)
-    was_on_standby = (job, attempt) not in history.told_to_start
+    is_judged_here = size > 1 or not history.beside(key, attempt)  # or by `_followed_its_set`
+    was_on_standby = is_judged_here and (job, attempt) not in history.told_to_start
     if was_on_standby and _could_go_unheard(history, size, servers, from_s, to_s):
         return True
     if history.struck(servers, from_s, to_s, {"full disk", "failed hook"}):

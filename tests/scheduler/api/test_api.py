@@ -257,6 +257,8 @@ def test_an_operator_changes_the_site_without_a_restart(served: Served) -> None:
     eventually(lambda: admin.why(job).explanation == Waiting("quota"))
     admin.call(routes.SET_QUOTA, api.Quota(None), tenant="default")
     assert agent.expect(Desired, lambda desired: desired.launches).launches[0].job == job
+    agent.report(TaskStatus(job, 1))
+    eventually(lambda: admin.status(job).state == "running")
     assert refusal(lambda: admin.call(routes.REMOVE_SERVER, api.Input(), server=0)) == "conflict"
     agent.hang_up()
     admin.call(routes.FENCE, api.Reason("it answers nothing"), server=0)

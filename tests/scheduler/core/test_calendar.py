@@ -289,6 +289,7 @@ def test_a_restore_keeps_the_calendar_and_ends_no_job_for_it(site: Driver) -> No
 def test_a_job_whose_extension_a_restore_forgot_is_named_in_advance(site: Driver) -> None:
     agent, job = AgentState("boot", "host0", 9000), site.submit(SHORT)
     site.place(job, 0)
+    site.ready(job, 0)
     agent.handle(replace(desired(site.state, 0), incarnation=agent.incarnation))
     agent.handle(TaskStarted(TaskId(job, 1)))
     site.report(0, job)

@@ -77,7 +77,8 @@ def test_only_an_owner_evicts_and_only_a_borrower(site, running, new):
 def test_only_the_borrowers_on_its_slots_leave(site):
     small = replace(BORROWER, accelerators=2)
     for slots in (0, 1), (2, 3):
-        site.place(site.submit(small), 0, slots=slots)
+        site.place(job := site.submit(small), 0, slots=slots)
+        site.ready(job, 0)
     site.place(site.submit(replace(OWNER, accelerators=2)), 0, slots=(3, 4))
     assert [site.state_of(job) for job in "123"] == ["starting", "stopping", "queued"]
 
@@ -99,7 +100,8 @@ def test_nobody_else_gets_the_idle_servers_of_a_claim(site, spec):
 def test_loans_and_quotas_are_counted_apart_and_a_claim_counts(site):
     site.do(commands.SetQuota("default", 8), commands.SetBorrowLimit("default", 16))
     for server in 0, 1, 2:
-        site.place(site.submit(BORROWER), server)
+        site.place(job := site.submit(BORROWER), server)
+        site.ready(job, server)
     for server in 0, 1:
         site.place(site.submit(OWNER), server)
     assert [site.state_of(job) for job in "123"] == ["stopping", "starting", "queued"]
@@ -162,6 +164,7 @@ def test_a_job_that_keeps_crashing_evicts_ever_less_often(site):
     owner, evicted_s = site.submit(replace(OWNER, restarts=9)), []
     site.place(lent := site.submit(BORROWER, user="bob"), 0)
     for _ in range(100):
+        site.ready(lent, 0)
         while site.view(owner).waiting:  # it is handed back once, to avoid where it failed
             site.place(owner, 0)
         if site.state_of(lent) == "stopping":
@@ -280,15 +283,16 @@ def test_only_its_own_early_failures_make_an_owner_spare_borrowers(site, ends, e
 
 def test_an_owner_does_not_wait_for_a_withdrawn_borrower_that_had_begun(site):
     site.place(lent := site.submit(BORROWER), 0)
+    site.ready(lent, 0)
     site.report(0, problem="its disk is full")
     site.do(commands.AbortGang(lent, 1))
     site.report(0)
     site.place(owner := site.submit(OWNER), 0)
     assert site.state.jobs[owner].claim
     site.report(0, lent)
-    assert site.state_of(lent) == "running" and site.view(owner).waiting
-    site.place(owner, 0)
     assert site.state.jobs[lent].stop_cause == "eviction"
+    site.report(0, lent, ENDED)
+    assert site.state_of(owner) == "starting"
 
 
 def test_an_array_moves_on_in_the_entry_in_which_an_element_s_claim_is_met(site, monkeypatch):

@@ -30,6 +30,7 @@ def test_an_unlisted_launch_stands_only_on_the_word_of_the_same_table(
 ) -> None:
     say(site, "first", launch_table=before)
     site.place(job := site.submit(SERVER), 0)
+    say(site, "first", launch_table=before, ready=(TaskStatus(job, 1),))
     say(site, "second", launch_table=after)
     assert site.state_of(job) == state
     assert len(desired(site.state, 0).launches) == (state == "starting")

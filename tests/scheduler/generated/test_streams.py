@@ -40,6 +40,8 @@ def sound_report(state, number):
     begun = (it for it in launches if it.stop or not it.standby)
     tasks = tuple(TaskStatus(it.job, it.attempt, OK) for it in begun)
     boot = server.incarnation.replace(" ", "-") or "boot"  # a void one is no agent's name
+    if 0 < server.machine.memory_gib < 512.0:  # only a new agent tells its machine's size
+        boot += "-larger"
     status = Status(boot, server.incarnation, f"host{number}", 9000, tasks, ready=ready)
     return c.Reported(number, 0, replace(status, machine=Machine(64, 512.0)), issued_ms=1)
 
