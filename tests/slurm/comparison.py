@@ -18,6 +18,7 @@ from hocket.model.pool import Pool
 from hocket.model.spec import to_spec
 from hocket.slurm.batch import job_fields
 from hocket.slurm.commands import SRUN
+from hocket.slurm.components import Component
 from hocket.slurm.layout import lay_out, with_variables
 from hocket.slurm.script import options_of
 from hocket.slurm.shape import in_full
@@ -133,7 +134,8 @@ def _tasks(line, step):
         tempfile.TemporaryFile() as shared,
     ):
         try:
-            tasks = lay_out(with_variables(SRUN.parse(shlex.split(arguments))[0]), shared, False)
+            options = with_variables(SRUN.parse(shlex.split(arguments))[0], Component())
+            tasks = lay_out(options, Component(), shared, False)
         except HocketError:
             return ""
     form = "{SLURM_PROCID}:{SLURMD_NODENAME}:{SLURM_LOCALID}:{CUDA_VISIBLE_DEVICES}"

@@ -2,6 +2,7 @@
 
 import re
 from pathlib import Path
+from textwrap import dedent
 
 import pytest
 
@@ -29,6 +30,10 @@ for options in '' --het-group=1 '--het-group=1 -n1' --het-group=0,1 '-n1 : -n2';
 done
 srun -l -n1 echo a : -n2 echo b | sort
 srun true : false 2>/dev/null; echo $?
+for group in 0 1; do srun --het-group=$group -n1 -o %j.log echo of $group; done
+cat $SLURM_JOB_ID.log $SLURM_JOB_ID_HET_GROUP_1.log
+MINE=kept MINE_HET_GROUP_0=zero MINE_HET_GROUP_1=one srun --het-group=1 -n1 printenv MINE
+echo spared | { srun --input=none -n1 cat : -n1 cat; echo $?; }
 """
 
 
@@ -89,6 +94,53 @@ def test_all_components_run_again_when_the_job_is_requeued(client: Client) -> No
     assert [part.attempt for part in client.status(job).parts] == [2, 2]
 
 
+def test_sbcast_reaches_every_component_or_the_one_that_it_names(client: Client) -> None:
+    """The servers share their folders, so the copy goes to a file that is each task's own."""
+    script = """
+        #SBATCH -N1 --gpus-per-node=8
+        #SBATCH hetjob
+        #SBATCH -N1 --gpus-per-node=8
+        mkdir spy; printf '#!/bin/sh\\necho $HOCKET_PART; exec /bin/mv "$@"' >spy/mv
+        chmod +x spy/mv; PATH=$PWD/spy:$PATH
+        for job in '' $SLURM_JOB_ID $SLURM_JOB_ID+0 $SLURM_JOB_ID+1 $((SLURM_JOB_ID + 1)); do
+            echo $(sbcast -f ${job:+--jobid=$job} job.sh copy | sort)
+        done
+        """
+    assert states(client, sbatch(dedent(script))) == ["+0|COMPLETED", "+1|COMPLETED"]
+    assert Path("out").read_text().splitlines() == ["0 1", "0 1", "0", "1", "1"]
+
+
+def test_a_later_component_is_reached_from_outside_and_has_the_script(client: Client) -> None:
+    job = sbatch(TWO + "srun --het-group=1 -n1 sh -c 'touch began; exec sleep 600'")
+    eventually(Path("began").exists)
+    assert printed(f"srun --jobid={job}+1 -n1 printenv HOCKET_PART SLURM_STEP_ID") == "1\n1000000"
+    assert f"StepId={job}+1.0 " in printed(f"scontrol show step {job}+1")
+    assert printed(f"scontrol write batch_script {job}+1 -") == Path("job.sh").read_text().strip()
+
+
+def test_a_later_component_has_the_hostname_that_the_script_expects(client: Client) -> None:
+    task = "[ $(hostname) = $SLURM_JOB_NODELIST ] && [ -x ${HOCKET_SRUN_FILE%/*}/bin/hostname ]"
+    job = sbatch(f"{TWO}srun --het-group=1 -n1 sh -c '{task}'")
+    assert states(client, job) == ["+0|COMPLETED", "+1|COMPLETED"]
+
+
+def test_a_task_of_a_later_component_requeues_the_job_by_itself(client: Client) -> None:
+    task = "HOCKET_SITE=/nowhere scontrol requeue $SLURM_JOB_ID"
+    script = (
+        f"[ $SLURM_RESTART_COUNT ] || {{ srun --het-group=1 -n1 sh -c '{task}'; touch early; }}"
+    )
+    assert states(client, job := sbatch(TWO + script))[-2:] == ["+0|COMPLETED", "+1|COMPLETED"]
+    assert [part.attempt for part in client.status(job).parts] == [2, 2]
+    assert not Path("early").exists()
+
+
+def test_steps_are_numbered_by_the_job_wherever_they_start(client: Client) -> None:
+    inner = "printenv SLURM_STEP_ID; srun --overlap -N1 -n1 printenv SLURM_STEP_ID"
+    script = f"srun -r1 -N1 -n1 sh -c '{inner}'; srun -N1 -n1 printenv SLURM_STEP_ID"
+    client.wait(sbatch(f"\n{script}", "-N2 --gpus-per-node=8"), DEADLINE_S)
+    assert Path("out").read_text().split() == ["0", "1", "2"]
+
+
 @pytest.mark.parametrize(
     ("line", "named"),
     [
@@ -99,6 +151,7 @@ def test_all_components_run_again_when_the_job_is_requeued(client: Client) -> No
         ("srun -G1 true : -G1 true", "heterogeneous"),
         ("srun --het-group=1 true", "heterogeneous"),
         ("salloc -G1 : -G1 true", "heterogeneous"),
+        ("salloc -G1 --no-kill true", "--no-kill"),
     ],
 )
 def test_what_cannot_be_honoured_is_refused_by_name(line: str, named: str) -> None:

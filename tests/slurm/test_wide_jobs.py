@@ -8,6 +8,7 @@ from msgspec.json import encode
 
 from hocket.model import hostlist
 from hocket.slurm import layout, srun
+from hocket.slurm.components import Component
 
 
 @pytest.mark.parametrize(
@@ -34,6 +35,6 @@ def test_a_request_does_not_name_every_server(tmp_path) -> None:
         patch("hocket.slurm.layout.Rendezvous.variables", return_value={}),  # it looks names up
         (tmp_path / "steps").open("ab", buffering=0) as shared,
     ):
-        tasks = layout.lay_out({}, shared, False)
+        (tasks,) = layout.as_one_step([layout.lay_out({}, Component(), shared, False)], 0)
         request = encode(srun._step_spec({}, ["true"], tasks[:8], False, {}))
     assert len(tasks) == 2048 and len(request) < 3000

@@ -19,7 +19,7 @@ from msgspec import Raw, Struct, json
 
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.idle import Idle
-from hocket.client.step_news import OwnStep, Teller
+from hocket.client.step_news import NO_SHIM, ComponentEnded, OwnStep, Teller, has_ended
 from hocket.client.steps import Step, WaitsOn, merged
 from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
 from hocket.model import routes, steps
@@ -33,7 +33,7 @@ from hocket.site.linux import SI_QUEUE
 from hocket.site.prctl import STEP_CLIENT_TITLE, name_thread
 from hocket.site.signal_wait import take_signal
 
-__all__ = ["forward_signals", "lost_servers", "merged", "start_step"]
+__all__ = ["forward_signals", "lost_servers", "merged", "next_step_number", "start_step"]
 
 FORWARDED = [
     signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")
@@ -65,8 +65,8 @@ def start_step(
         return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
     with _MAKING_TELLER:
         teller = _teller(os.getpid())
-    lost = lost_servers if NO_KILL_VARIABLE in os.environ else None
-    step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s, part, lost)
+    no_kill = NO_KILL_VARIABLE in os.environ
+    step = OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s, part, no_kill)
     return step.start(spec, waits_on)
 
 
@@ -76,6 +76,11 @@ def lost_servers() -> tuple[int, ...]:
         if NO_KILL_VARIABLE in os.environ:
             return _shim_on(0).tell("asking", steps.News("asking")).lost
     return ()
+
+
+def next_step_number() -> int | None:
+    """From the shim on the job's first server. It waits for that for as long as the job lasts."""
+    return Teller(_shim_on(0).tell).tell(steps.News("counting")).step_number
 
 
 @cache
@@ -91,8 +96,9 @@ def _shim_on(node_rank: int, part: int = 0) -> "_Shim":
     hosts, ports = (_of_part(name, part).split(",") for name in ("ADDRESSES", "PORTS"))
     if not 0 <= node_rank < len(hosts):
         raise HocketError(f"this job has no server of node rank {node_rank}")
-    port = int(ports[node_rank]) + steps.PORT_OFFSET if len(hosts) > 1 or part else None
-    return _Shim(hosts[node_rank], port, part)
+    has_port = part or steps.SOCKET_VARIABLE not in os.environ
+    port = int(ports[node_rank]) + steps.PORT_OFFSET if has_port else None
+    return _Shim(hosts[node_rank], port, part, node_rank)
 
 
 class _Steps(list[Step]):
@@ -183,14 +189,22 @@ def _in_thread(action: Callable[[], None]) -> threading.Thread:
 class _Shim:
     """The connections to one shim, kept open between requests. It is thread-safe."""
 
-    def __init__(self, host: str, port: int | None, part: int = 0) -> None:
+    def __init__(self, host: str, port: int | None, part: int = 0, node_rank: int = 0) -> None:
         """Without a port, it is reached at the job's Unix socket."""
-        self._host, self._port, self._part = host, port, part
+        self._host, self._port, self._part, self._node_rank = host, port, part, node_rank
         self._idle = Idle[ssl.SSLSocket]()
         self._has_answered = False
 
     def ask(self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str) -> Gives:
-        answer = self._send(_VERBS[route], step, given, route.gives, within_s)
+        """One that does not answer is worth another try only while its server is the job's."""
+        try:
+            answer = self._send(_VERBS[route], step, given, route.gives, within_s)
+        except (Unavailable, OutcomeUnknown):
+            if self._part and has_ended(self._part):
+                raise ComponentEnded(self._part) from None
+            if self._node_rank and self._node_rank in lost_servers():
+                raise Refused("conflict", "its server was lost") from None
+            raise
         if route is routes.END_STEP:
             self._idle.close()
         return answer
@@ -254,7 +268,7 @@ class _Shim:
             )
             is_of_another_job = "UNRECOGNIZED_NAME" in str(error)
             if (is_not_there or is_of_another_job) and self._has_answered:
-                raise Refused("conflict", f"the job has ended on {host}") from None
+                raise Refused("conflict", f"{NO_SHIM} {host}") from None
             raise Unavailable("unavailable", f"{host} cannot be reached ({error})") from None
 
 

@@ -6,17 +6,20 @@
     lost      a step's server has gone, or the wait for its start was given up
     warned    it has had the job's warning, and asks whether that is because the job has finished
     finished  that it has; this is for the other servers, whose time limit then fails nothing
-    asking    which servers are lost, if the job has `--no-kill` and so is not ended for that
+    asking    which servers a job with `--no-kill` has lost, and whether the job has been signalled
+    counting  it runs on another server, and needs the number of the job's next step
 
 So whether the job has succeeded does not rest on its script's care with exit codes. A process that
 is killed leaves its steps open, and then a server that is found lost counts as having had work.
 """
 
+import os
 import secrets
 import threading
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.client.standstill import Standstill
@@ -25,15 +28,28 @@ from hocket.client.timeouts import STEP_NEWS_S
 from hocket.model import routes, steps
 from hocket.model.routes import Gives, Route, Takes
 
+NO_SHIM = "the job has ended on"
+
+
+class ComponentEnded(Refused):
+    def __init__(self, part: int) -> None:
+        super().__init__("conflict", f"component {part} has ended")
+
+
+def has_ended(part: int) -> bool:
+    """Whether the script is to go on without this component. See `core.state.parts.placed`."""
+    lines = Path(os.environ[steps.PARTS_VARIABLE]).read_text("utf-8").splitlines()
+    return not any(line.startswith(f"{part} ") for line in lines)
+
 
 class Teller:
     """One for each process. It is thread-safe."""
 
-    def __init__(self, send: Callable[[str, steps.News], object]) -> None:
+    def __init__(self, send: Callable[[str, steps.News], steps.Heard]) -> None:
         self._send = send
         self._lock = threading.Lock()
         self._open: set[str] = set()
-        self._name = ""
+        self._name = "asking"
         self._standstill = Standstill(time.monotonic())
         self._over = steps.News("over")
 
@@ -44,7 +60,7 @@ class Teller:
                 self._name = secrets.token_hex(16)
                 self._standstill, self._over = Standstill(time.monotonic()), steps.News("over")
             if not self._open or step in self._open:
-                self._tell(steps.News("open"))
+                self.tell(steps.News("open"))
             self._open.add(step)
 
     def over(self, step: str) -> None:
@@ -52,7 +68,7 @@ class Teller:
             was_last = self._open == {step}
             self._open.discard(step)
             if was_last:
-                self._tell(self._over)
+                self.tell(self._over)
 
     def note_events(self, page: steps.StepEvents) -> None:
         if any(isinstance(event, steps.Output) for event in page.events):
@@ -66,14 +82,21 @@ class Teller:
     def cut_short(self, news: steps.News) -> None:
         """Returns once the job has been signalled."""
         with self._lock, suppress(Refused):
-            self._tell(news)
+            self.tell(news)
 
-    def _tell(self, news: steps.News) -> None:
+    def await_word_of(self, part: int) -> None:
+        """A component cannot know whether it ends alone or with the script, which must not go on
+        meanwhile. So this returns once it has ended alone, or the script has been signalled.
+        """
+        with self._lock, suppress(Refused):
+            while not (has_ended(part) or self.tell(steps.News("asking")).is_signalled):
+                time.sleep(STEP_NEWS_S)
+
+    def tell(self, news: steps.News) -> steps.Heard:
         """It waits for as long as the shim is there, which is as long as the job is."""
         while True:
             try:
-                self._send(self._name, news)
-                return
+                return self._send(self._name, news)
             except Refused as refusal:
                 if refusal.code not in ("retry_later", "unavailable"):
                     raise
@@ -93,11 +116,11 @@ class OwnStep(Step):
         node_rank: int,
         abandoned_after_s: float,
         part: int = 0,
-        lost_servers: Callable[[], Container[int]] | None = None,
+        outlives_servers: bool = False,
     ) -> None:
         super().__init__(self._ask_and_tell, attempt, node_rank, abandoned_after_s)
         self._teller, self._ask_shim, self.part = teller, ask, part
-        self._lost_servers = lost_servers
+        self._outlives_servers = outlives_servers
         self._told_rank = steps.IN_ANOTHER_PART if part else node_rank
 
     def _ask_and_tell(
@@ -105,12 +128,7 @@ class OwnStep(Step):
     ) -> Gives:
         if route is routes.START_STEP:
             self._teller.opening(step)
-        try:
-            answer = self._ask_shim(route, given, within_s, step=step)
-        except (Unavailable, OutcomeUnknown):
-            if self._lost_servers and self.node_rank in self._lost_servers():
-                raise Refused("conflict", "its server was lost") from None
-            raise
+        answer = self._ask_shim(route, given, within_s, step=step)
         if isinstance(answer, steps.StepEvents):
             self._teller.note_events(answer)
         if route is routes.END_STEP or (isinstance(answer, steps.StepEvents) and answer.complete):
@@ -129,11 +147,16 @@ class OwnStep(Step):
         """A request that was wrong in itself is the job's own affair."""
         is_away = isinstance(error, Unavailable | OutcomeUnknown) or steps.SHUT_DOWN in str(error)
         is_gone = isinstance(error, Refused) and error.code in ("conflict", "not_found")
+        if self.part and (steps.ENDING in str(error) or has_ended(self.part)):
+            self._teller.await_word_of(self.part)
+            self._teller.over(self.name)
+            raise ComponentEnded(self.part) from None
         if is_start and steps.ENDING in str(error):
             self._teller.cut_short(steps.News("refused", self._told_rank))
         elif is_away or (is_gone and not is_start):
-            self._teller.cut_short(steps.News("lost", self._told_rank))
-            if self._lost_servers:
+            has_no_shim = any(it in str(error) for it in (NO_SHIM, steps.SHUT_DOWN))
+            self._teller.cut_short(steps.News("lost", self._told_rank, is_gone=has_no_shim))
+            if self._outlives_servers:
                 self._teller.over(self.name)
         elif is_start:
             self._teller.over(self.name)

@@ -44,6 +44,11 @@ def slurm_number(job: str) -> str:
     return str(_FIRST_ELEMENT_NUMBER + int(array) % _MOST_ARRAYS * _ARRAY_STRIDE + index)
 
 
+def only_serves(script: str) -> bool:
+    """Such a script may be followed by the cues of the real one, which are never run."""
+    return script.startswith(SERVING_SCRIPT)
+
+
 def through_env(options: Iterable[str], command: Sequence[str]) -> list[str]:
     """`env` would take a program such as lr=0.1/train for one more variable to set."""
     plain = ["/usr/bin/nice", "-n", "0", "--"] if "=" in command[0] else []

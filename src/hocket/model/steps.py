@@ -28,6 +28,7 @@ from hocket.model.spec import (
 KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes start steps
 SOCKET_VARIABLE = "HOCKET_STEP_SOCKET"  # at which a job of one server reaches its shim
 VISITOR_VARIABLE = "HOCKET_VISITOR"  # set for what has come into a job from outside
+PARTS_VARIABLE = "HOCKET_PARTS_FILE"  # as in the shim, which cannot import this
 PORT_OFFSET = 437  # a job of several servers reaches each shim this far above its task's port
 IN_ANOTHER_PART = (1 << 20) - 1  # for a lost step, as the highest node rank that a shim takes
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
@@ -147,8 +148,9 @@ class Accepted(Struct, frozen=True):
 class News(Struct, frozen=True):
     """What the job itself tells the shim on its first server. See `client.step_news`."""
 
-    what: Literal["open", "over", "refused", "lost", "warned", "finished", "asking"]
+    what: Literal["open", "over", "refused", "lost", "warned", "finished", "asking", "counting"]
     node_rank: Position = 0  # of the step that was refused or lost
+    is_gone: bool = False  # with `lost`: so is that server's shim, and not only the step
     # With `over`: when the first of those steps' processes failed, by the job's clock, if one did.
     failed_s: float = 0.0
     quiet_s: float = 0.0  # for how long they had printed nothing by then; see `client.standstill`
@@ -156,7 +158,9 @@ class News(Struct, frozen=True):
 
 class Heard(Struct, frozen=True):
     has_finished: bool = False  # in answer to `warned`: the job's command has ended well
-    lost: tuple[int, ...] = ()  # to `asking`: the node ranks that the scheduler has given up
+    lost: tuple[int, ...] = ()  # to `asking`: the node ranks that the job goes on without
+    is_signalled: bool = False  # to `asking`: the job is ending, and its script cannot go on
+    step_number: int | None = None  # to `counting`
 
 
 class ShimRequest(Struct, frozen=True):

@@ -16,6 +16,7 @@ from hocket.client.logins import login_variables
 from hocket.model.batch import KILL_WAIT_S, OF_A_COMPONENT, SERVING_SCRIPT
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool, PoolView
+from hocket.model.script_cues import cues_in
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
 from hocket.slurm import pyxis
 from hocket.slurm.allocation import Allocation, allocate, variables_of
@@ -157,7 +158,9 @@ def set_fields(
     }
     for part in parts:
         part["batch"] |= again
+    cues = cues_in(script)
     for part in parts[1:]:
+        part["batch"]["script"] += "".join(f"{cue}\n" for cue in cues)
         part |= {"hold": False, "output": None, "error": None, "restarts": first["restarts"]}
         part |= {"flow_factor": 1, "login_env": {}, "pass_env": []}  # its steps bring their own
         if (notice := part["batch"]["notice"]) and notice["to_script"]:

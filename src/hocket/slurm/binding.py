@@ -3,10 +3,9 @@
 import os
 import re
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from hocket.gate import job_servers
 from hocket.model import hostlist
 from hocket.model.errors import HocketError
 from hocket.model.job_hosts import host_rows
@@ -31,9 +30,9 @@ def hosts_in(text: str) -> list[str]:
         raise HocketError(f"cannot read the hosts in {text[:80]}: {error}") from None
 
 
-def nodes_in(text: str) -> list[str]:
+def nodes_in(text: str, of_the_job: Iterable[str]) -> list[str]:
     """As `hosts_in`. A host name stands for its node, though the job may know that by address."""
-    nodes = {*job_servers.listed("HOCKET_ADDRESSES")}
+    nodes = set(of_the_job)
     named = _names_of(nodes) | {socket.gethostname(): os.environ.get("SLURMD_NODENAME")}
     return [host if host in nodes else named.get(host) or host for host in hosts_in(text)]
 
@@ -47,13 +46,13 @@ def _names_of(addresses: set[str]) -> dict[str, str]:
     return {name: row[0] for row in rows for name in row[1:] if row[0] in addresses}
 
 
-def listed_hosts(options: Options) -> tuple[list[str], bool]:
+def listed_hosts(options: Options, of_the_job: Sequence[str]) -> tuple[list[str], bool]:
     """The hosts that a step names, and whether they are those of its tasks, in order of rank."""
     is_arbitrary = options.get("distribution", "").lower().startswith("arbitrary")
     if listed := options.get("nodelist"):
-        hosts = nodes_in(listed)
+        hosts = nodes_in(listed, of_the_job)
     elif path := options.get("nodefile") or os.environ.get("SLURM_HOSTFILE"):
-        hosts = nodes_in(str(Path(path).absolute()))
+        hosts = nodes_in(str(Path(path).absolute()), of_the_job)
         is_arbitrary |= "nodefile" not in options
     else:
         hosts = []

@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from hocket.client.logins import NOT_TEXT, SITE_VARIABLES, own_umask
 from hocket.model import patterns
-from hocket.model.batch import slurm_number
+from hocket.model.batch import STEPS_VARIABLE, slurm_number
 from hocket.model.errors import HocketError
+from hocket.model.parts import split_label
 
 _ITEM = patterns.lazy(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
 
@@ -39,6 +40,17 @@ def job_named(word: str) -> str:
     """In an array's element, $SLURM_JOB_ID stands for that element."""
     own = os.environ.get("HOCKET_JOB")
     return own if own and word == slurm_number(own) else word
+
+
+def is_own_job(word: str) -> bool:
+    """To a task in any component, the first one's number names its own job too."""
+    own = [os.environ.get("HOCKET_JOB")]
+    own += [os.environ.get("HOCKET_SET")] * (STEPS_VARIABLE in os.environ)
+    return split_label(job_named(word))[0] in own
+
+
+def is_in_a_later_component() -> bool:
+    return os.environ.get("HOCKET_PART", "0") != "0"
 
 
 def _items(export: str) -> list[str]:

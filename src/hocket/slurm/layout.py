@@ -2,7 +2,7 @@
 
 import os
 from collections import ChainMap, Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import BinaryIO, NamedTuple
 
@@ -19,7 +19,8 @@ from hocket.model.rendezvous import Rendezvous, meets_alone
 from hocket.site.slurm_commands import LISTED_VARIABLE
 from hocket.slurm.binding import gpus_of_task, listed_hosts, nodes_by_rank, nodes_in
 from hocket.slurm.commands import SRUN, overridden
-from hocket.slurm.environment import exported
+from hocket.slurm.components import Component
+from hocket.slurm.environment import exported, is_in_a_later_component
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import (
     GPU_OPTIONS,
@@ -51,22 +52,41 @@ class Task(NamedTuple):
     host: str
     variables: dict[str, str]
     claims: tuple[str, ...] = ()  # the GPUs there whose locks its srun holds
-    part: int = 0  # of a heterogeneous job, in which `node_rank` counts
+    component: Component = Component()  # in which `node_rank` counts
+    nodes_before: int = 0  # that the step has in earlier components
+
+    @property
+    def part(self) -> int:
+        return self.component.part
 
     def pattern_values(self) -> dict[str, object]:
-        known = ChainMap(self.variables, os.environ)
+        known = ChainMap(self.variables, dict(self.component.own), os.environ)
         job = known["HOCKET_JOB"], known.get("SLURM_JOB_NAME", ""), known.get("SLURM_JOB_USER", "")
         step = {"s": known["SLURM_STEP_ID"], "J": f"{job[0]}.{known['SLURM_STEP_ID']}"}
-        return file_patterns.values_of(*job, self.host, self.node_rank, self.rank) | step
+        node = self.nodes_before + self.node_rank
+        return file_patterns.values_of(*job, self.host, node, self.rank) | step
 
 
-def with_variables(given: Options) -> Options:
+class TooFewNodesLeft(HocketError):
+    """The step would have fitted, but for the servers that its job goes on without."""
+
+
+class _Wish(NamedTuple):
+    options: Options
+    asked: Options  # with what it inherits
+    shape: Shape
+    candidates: list[int]  # node ranks
+    listed: list[str]  # the hosts that it names
+    is_arbitrary: bool
+
+
+def with_variables(given: Options, where: Component) -> Options:
     """The step's options, with those that its input variables stand for.
 
     A count that only repeats the job's is no request of the step's. `_inherited` applies those.
     """
-    found = SRUN.from_variables(os.environ, given)
-    gpus = _widths()
+    found = SRUN.from_variables(where.variables, given)
+    gpus = _widths(where)
     for name, job_has in ("gpus-per-node", max(gpus)), ("gpus", sum(gpus)):
         if name in found and max(gpu_counts({name: found[name]})) == job_has:
             del found[name]
@@ -81,36 +101,20 @@ def uses_pmix(options: Options) -> bool:
 
 def lay_out(
     options: Options,
+    where: Component,
     shared: BinaryIO,
     has_input: bool,
     only_first: bool = False,
     command: Sequence[str] = (),
-    part: int = 0,
+    lost_nodes: Callable[[], Collection[int]] = tuple,
 ) -> list[Task]:
     """The step's tasks, node by node. `shared` is the file that the job's sruns all open.
 
     With `only_first`, as on a terminal, no other will start, so that task is a world of one.
     """
-    hosts = job_servers.listed("HOCKET_ADDRESSES")
-    width = len(slots := _slots())
-    listed, is_arbitrary = listed_hosts(options)
-    candidates = _candidates(options, listed, hosts)
-    counts = in_full(os.environ.get("SLURM_TASKS_PER_NODE", ""))
-    if listed:
-        options = {"nodes": str(len(candidates))} | options
-    if is_arbitrary:
-        times = Counter(listed)
-        counts = [times[hosts[node]] for node in candidates]
-        if sum(counts) != len(listed):
-            raise HocketError("a host is both listed and excluded")
-        options = options | {"nodes": str(len(counts)), "ntasks": str(len(listed))}
-        options.pop("ntasks-per-node", None)
-    asked = _inherited(options, len(candidates), len(hosts)) | options
-    shape = shape_of(asked, width, len(candidates), counts)
-    says_where = bool(listed) or "relative" in options
-    shares = Shares(shared, _wholes(len(hosts), width), not says_where, part)
-    _check(options, asked, shape, len(candidates))
-    shape, taken = _place(options, asked, shape, candidates, shares, width, has_input)
+    hosts, slots = where.listed("HOCKET_ADDRESSES"), _slots(where.variables)
+    wish, taken = _await_share(options, where, shared, has_input, lost_nodes)
+    options, asked, shape, _, listed, is_arbitrary = wish
     step_hosts = [hosts[node] for node in taken]
     node_ids = {host: node_id for node_id, host in enumerate(step_hosts)}
     order = (
@@ -119,14 +123,15 @@ def lay_out(
     ranks: list[list[int]] = [[] for _ in taken]
     for rank, node_id in enumerate(order):
         ranks[node_id].append(rank)
-    shared.write(b".")  # so its size counts the steps
-    common = _variables(options, shape, step_hosts, shared.tell() - 1)
-    widths, rendezvous = _widths(), Rendezvous(step_hosts, _needs_plain_addresses(options, command))
+    common, widths = _variables(options, shape, step_hosts), _widths(where)
+    rendezvous = Rendezvous(step_hosts, _needs_plain_addresses(options, command))
+    # Only sruns that lock the same file may take each other's GPUs for abandoned.
+    locker = where.variables["HOCKET_SERVER"] + "+" * is_in_a_later_component()
     tasks: list[Task] = []
     for node_id, node in enumerate(taken):
         most = 0 if wants_no_gpus(asked) else shape.gpus or widths[node]
         places = taken[node][:most] or range(most)
-        claims = tuple(f"{os.environ['HOCKET_SERVER']}-{place}" for place in taken[node])
+        claims = tuple(f"{locker}-{place}" for place in taken[node])
         meets = len(taken) > 1 and not only_first
         of_node = common | (_for_torchrun(rendezvous.variables(node_id)) if meets else {})
         of_node |= {
@@ -146,7 +151,7 @@ def lay_out(
                 TASK_GPUS_VARIABLE: ",".join(map(str, own)),
             }
             of_node.pop("PET_RDZV_CONF", None)  # only one process can be the host
-            tasks.append(Task(rank, node, hosts[node], variables, claims, part))
+            tasks.append(Task(rank, node, hosts[node], variables, claims, where))
     if {"RANK", "LOCAL_RANK"} & {*given_by_hocket()}:
         inherited, _, assigned = exported(options.get("export", "ALL"), own_variables())
         chosen = inherited.keys() | assigned.keys()
@@ -158,42 +163,97 @@ def lay_out(
     return tasks
 
 
-def as_one_step(parts: list[list[Task]]) -> list[list[Task]]:
-    """The tasks of a heterogeneous step, numbered on through its components."""
+def _await_share(
+    options: Options,
+    where: Component,
+    shared: BinaryIO,
+    has_input: bool,
+    lost_nodes: Callable[[], Collection[int]],
+) -> tuple[_Wish, Taken]:
+    """A lost node is the first to be free, so which are left is asked once a share is taken.
+
+    A step that names its nodes is left to fail there.
+    """
+    wish, lost = _wish(options, where, ()), set[int]()
+    wholes = _wholes(where.variables, len(where.listed("HOCKET_ADDRESSES")))
+    spreads = not (wish.listed or "relative" in options)
+    shares = Shares(shared, wholes, spreads, where.part, where.check_is_there)
+    while True:
+        if spreads and (lost := lost.union(lost_nodes())):
+            try:
+                wish = _wish(options, where, lost)
+            except HocketError as error:
+                raise TooFewNodesLeft(str(error)) from None
+        shape, taken = _place(wish, shares, wholes[0].gpus, has_input)
+        where.check_is_there()
+        if not (spreads and (newly_lost := taken.keys() & lost_nodes())):
+            return wish._replace(shape=shape), taken
+        lost |= newly_lost
+        shares.give_back()
+
+
+def _wish(options: Options, where: Component, lost: Collection[int]) -> _Wish:
+    hosts, variables = where.listed("HOCKET_ADDRESSES"), where.variables
+    listed, is_arbitrary = listed_hosts(options, hosts)
+    candidates = _candidates(options, listed, hosts, lost)
+    counts = in_full(variables.get("SLURM_TASKS_PER_NODE", ""))
+    if listed:
+        options = {"nodes": str(len(candidates))} | options
+    if is_arbitrary:
+        times = Counter(listed)
+        counts = [times[hosts[node]] for node in candidates]
+        if sum(counts) != len(listed):
+            raise HocketError("a host is both listed and excluded")
+        options = options | {"nodes": str(len(counts)), "ntasks": str(len(listed))}
+        options.pop("ntasks-per-node", None)
+    asked = _inherited(options, variables, len(candidates), len(hosts)) | options
+    shape = shape_of(asked, len(_slots(variables)), len(candidates), counts)
+    _check(options, asked, shape, len(candidates))
+    return _Wish(options, asked, shape, candidates, listed, is_arbitrary)
+
+
+def as_one_step(parts: list[list[Task]], number: int) -> list[list[Task]]:
+    """The tasks with their step's number. Ranks go on through the components."""
+    for task in (task for own in parts for task in own):
+        task.variables.update(dict.fromkeys(["SLURM_STEP_ID", "SLURM_STEPID"], str(number)))
     if len(parts) == 1:
         return parts
     by_node = Counter((task.part, task.node_rank, task.host) for own in parts for task in own)
     hosts, counts = [host for _, _, host in by_node], list(by_node.values())
-    common = _sizes(counts, hosts, int(parts[0][0].variables["SLURM_STEP_ID"]))
+    common = _sizes(counts, hosts)
     common["SLURM_JOB_NUM_NODES"] = str(len(hosts))
     common |= dict.fromkeys(["SLURM_JOB_NODELIST", "SLURM_NODELIST"], hostlist.compress(hosts))
     node_ids, joined = {node: str(n) for n, node in enumerate(by_node)}, list[list[Task]]()
 
-    def renumbered(task: Task, before: int) -> Task:
+    def renumbered(task: Task, before: int, nodes_before: int) -> Task:
         own = {name: it for name, it in task.variables.items() if not name.startswith("PET_")}
         own["SLURM_GTIDS"] = ",".join(str(int(it) + before) for it in own["SLURM_GTIDS"].split(","))
         own["SLURM_NODEID"] = node_ids[task.part, task.node_rank, task.host]
         own["SLURM_PROCID"] = str(rank := task.rank + before)
-        return task._replace(rank=rank, variables=own | common)
+        return task._replace(rank=rank, variables=own | common, nodes_before=nodes_before)
 
     for own in parts:
-        before = sum(map(len, joined))
-        joined.append([renumbered(task, before) for task in own])
+        before = sum(map(len, joined)), sum(1 + it[-1].node_rank for it in joined)
+        joined.append([renumbered(task, *before) for task in own])
     return joined
 
 
-def _slots() -> list[str]:
+def _slots(variables: Mapping[str, str]) -> list[str]:
     """Those that the job sees. Snakemake unsets Slurm's variables before it calls srun."""
-    if (seen := os.environ.get("SLURM_JOB_GPUS")) is not None:
+    if (seen := variables.get("SLURM_JOB_GPUS")) is not None:
         return seen.replace(",", " ").split()
-    first_width = in_full(os.environ.get(GPUS_VARIABLE, "0"))[0]
-    return os.environ.get("HOCKET_SLOTS", "").split(",")[:first_width]
+    first_width = in_full(variables.get(GPUS_VARIABLE, "0"))[0]
+    return variables.get("HOCKET_SLOTS", "").split(",")[:first_width]
 
 
-def _widths() -> list[int]:
+def _widths(where: Component) -> list[int]:
     """How many GPUs the job sees on each of its nodes. A shell sees all that it holds."""
-    nodes = len(job_servers.listed("HOCKET_SERVERS"))
-    return in_full(os.environ.get(GPUS_VARIABLE, "")) or [len(_slots())] * nodes
+    nodes, variables = len(where.listed("HOCKET_SERVERS")), where.variables
+    return in_full(variables.get(GPUS_VARIABLE, "")) or [len(_slots(variables))] * nodes
+
+
+def is_on_first_server() -> bool:
+    return job_servers.listed("HOCKET_SERVERS")[0] == os.environ["HOCKET_SERVER"]
 
 
 def _check(options: Options, asked: Options, shape: Shape, candidates: int) -> None:
@@ -201,22 +261,14 @@ def _check(options: Options, asked: Options, shape: Shape, candidates: int) -> N
         raise HocketError(f"it asks for {nodes} nodes, and can have {candidates}")
     if (each := gpu_counts(asked).per_task) * (tasks := max(shape.tasks)) > shape.gpus:
         raise HocketError(f"{tasks} tasks of {each} GPUs need more than {shape.gpus}")
-    is_on_first = job_servers.listed("HOCKET_SERVERS")[0] == os.environ["HOCKET_SERVER"]
     counts_gpus = shape.gpus and options.keys() & GPU_OPTIONS and "overlap" not in options
-    if counts_gpus and not is_on_first:
+    if counts_gpus and (is_in_a_later_component() or not is_on_first_server()):
         raise HocketError("only on the job's first node can a step get its own GPUs; add --overlap")
 
 
-def _place(
-    options: Options,
-    asked: Options,
-    shape: Shape,
-    candidates: list[int],
-    shares: Shares,
-    width: int,
-    has_input: bool,
-) -> tuple[Shape, Taken]:
+def _place(wish: _Wish, shares: Shares, width: int, has_input: bool) -> tuple[Shape, Taken]:
     """Waits until the step has its share of the job, in its usual shape or on fewer nodes."""
+    options, asked, shape, candidates, _, _ = wish
     if (packed := _packed(options, width, has_input)) and len(packed.tasks) < len(shape.tasks):
         shapes = sorted([shape, packed], key=lambda it: it.gpus * len(it.tasks))
         taken = shares.wait_for(candidates, *(_needs(asked, it, has_input) for it in shapes))
@@ -224,10 +276,13 @@ def _place(
     return shape, _take(options, _needs(asked, shape, has_input), candidates, shares, width)
 
 
-def _candidates(options: Options, listed: list[str], hosts: list[str]) -> list[int]:
+def _candidates(
+    options: Options, listed: list[str], hosts: list[str], lost: Collection[int]
+) -> list[int]:
     """The node ranks on which the step may run."""
     wanted = listed or hosts
-    excluded = nodes_in(options["exclude"]) if options.get("exclude") else []
+    excluded = nodes_in(options["exclude"], hosts) if options.get("exclude") else []
+    excluded += [host for node, host in enumerate(hosts) if node in lost]
     if strangers := sorted(set(wanted) - set(hosts)):
         raise HocketError(f"{strangers[0]} is not one of this job's nodes")
     allowed, first = set(wanted) - set(excluded), number(options, "relative", 0) or 0
@@ -236,12 +291,14 @@ def _candidates(options: Options, listed: list[str], hosts: list[str]) -> list[i
     return found
 
 
-def _inherited(options: Options, nodes: int, job_nodes: int) -> Options:
+def _inherited(
+    options: Options, variables: Mapping[str, str], nodes: int, job_nodes: int
+) -> Options:
     """What a step that may use so many `nodes` takes from its job, unless its options differ.
 
     On fewer nodes it still has all the job's tasks, unless the job counted those by the node.
     """
-    job = SRUN.from_variables(os.environ, options)
+    job = SRUN.from_variables(variables, options)
     nodes = min(nodes, (node_range(job) or (nodes, nodes))[1])
     inherited: dict[str, str | None] = {"ntasks-per-gpu": job.get("ntasks-per-gpu")}
     if not options.keys() & _COUNT_TASKS:
@@ -273,8 +330,9 @@ def _packed(options: Options, width: int, has_input: bool) -> Shape | None:
     return None
 
 
-def _wholes(nodes: int, width: int) -> list[Share]:
-    cpus = in_full(os.environ.get("SLURM_JOB_CPUS_PER_NODE", "")) + [0] * nodes
+def _wholes(variables: Mapping[str, str], nodes: int) -> list[Share]:
+    width = len(_slots(variables))
+    cpus = in_full(variables.get("SLURM_JOB_CPUS_PER_NODE", "")) + [0] * nodes
     return [Share(width, each, MOST_STEPS, MOST_PROCESSES) for each in cpus[:nodes]]
 
 
@@ -346,9 +404,8 @@ def _as_a_job(task: Task, first: Task, shape: Shape, port: str) -> dict[str, str
     return {name: str(value) for name, value in variables.items()}
 
 
-def _sizes(tasks: list[int], hosts: list[str], step: int) -> dict[str, str]:
+def _sizes(tasks: list[int], hosts: list[str]) -> dict[str, str]:
     variables = {
-        **dict.fromkeys(["SLURM_STEP_ID", "SLURM_STEPID"], step),
         **dict.fromkeys(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS"], sum(tasks)),
         **dict.fromkeys(["SLURM_NNODES", "SLURM_STEP_NUM_NODES"], len(hosts)),
         **dict.fromkeys(["SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"], in_short(tasks)),
@@ -357,10 +414,10 @@ def _sizes(tasks: list[int], hosts: list[str], step: int) -> dict[str, str]:
     return {name: str(value) for name, value in variables.items()}
 
 
-def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> dict[str, str]:
+def _variables(options: Options, shape: Shape, hosts: list[str]) -> dict[str, str]:
     first = job_servers.listed("HOCKET_ADDRESSES")[0]
     variables = {
-        **_sizes(shape.tasks, hosts, step),
+        **_sizes(shape.tasks, hosts),
         "SLURM_NTASKS_PER_NODE": max(shape.tasks),
         "SLURM_CPUS_PER_TASK": number(options, "cpus-per-task"),
         "SLURM_JOB_NAME": options.get("job-name"),

@@ -33,7 +33,7 @@ from hocket.slurm.batch import allocation_fields
 from hocket.slurm.commands import SBATCH, SRUN, check_one_component, overridden
 from hocket.slurm.deputy import OF_A_NODE, Caller, this_caller
 from hocket.slurm.environment import exported
-from hocket.slurm.options import Options, cannot_honour, time_limit_s
+from hocket.slurm.options import Options, cannot_honour, is_on, time_limit_s
 from hocket.slurm.other_tables import REFUSED_BY_SALLOC
 from hocket.slurm.shape import GPU_OPTIONS
 from hocket.slurm.streams import relaying_lines
@@ -219,6 +219,8 @@ def _allocate(
 ) -> tuple[str, Step]:
     if "signal" in options:
         raise cannot_honour("--signal", "only a batch script gets notice of its time limit")
+    if is_on(options, "no-kill"):
+        raise cannot_honour("--no-kill", "only a batch script goes on without a server")
     fields = allocation_fields(command, options, client.pools(), tell)[0]
     fields["interactive"] = msgspec.to_builtins({"terminal": window})
     fields["warning_signal"] = "SIGHUP" if window else "SIGTERM"

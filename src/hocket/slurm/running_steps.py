@@ -11,7 +11,7 @@ from hocket.client import Client, OutcomeUnknown, Refused
 from hocket.client.several import for_each
 from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, JobDetail, JobQuery, JobSummary
-from hocket.model.batch import CLUSTER_NAME, SERVING_SCRIPT
+from hocket.model.batch import CLUSTER_NAME, only_serves
 from hocket.model.errors import HocketError, complain
 from hocket.model.job_signals import (
     SERVERS_A_PAGE,
@@ -79,7 +79,7 @@ def _of(client: Client, summary: JobSummary) -> list[Step]:
         for part in own:
             parts.setdefault(part.number, []).append((rank, part))
     batch = job.spec.batch
-    has_script = bool(batch and batch.script != SERVING_SCRIPT and not job.spec.interactive)
+    has_script = bool(batch and not (only_serves(batch.script) or job.spec.interactive))
     steps = [Step(job, SCRIPT, SCRIPT, job.started_s, 1, hosts[:1])] * has_script
     for number, its in sorted(parts.items()):
         started_s, tasks = min(it.started_s for _, it in its), sum(it.tasks for _, it in its)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from hocket.model.errors import HocketError
 from hocket.slurm.commands import SRUN
+from hocket.slurm.components import EVERY_GROUP
 from hocket.slurm.options import Syntax
 from hocket.slurm.srun import failing_the_job, srun
 
@@ -41,6 +42,7 @@ def sbcast(arguments: Sequence[str]) -> int:
     for name in set(SRUN.variables) - {"SLURM_JOB_ID"} | {"SLURM_HOSTFILE"}:
         os.environ.pop(name, None)
     job = [f"--jobid={options['jobid']}"] if "jobid" in options else []
+    job += [f"--het-group={EVERY_GROUP}"] * ("+" not in options.get("jobid", ""))
     return srun(
         [
             *("--overlap", "--ntasks-per-node=1", *job, "/bin/sh", "-c", _RECEIVE, "sbcast"),

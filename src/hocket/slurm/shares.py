@@ -8,7 +8,7 @@ srun ends. A step takes all that it needs at once, so no two wait for each other
 import fcntl
 import itertools
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache
 from typing import BinaryIO, NamedTuple
 
@@ -34,16 +34,22 @@ class Share(NamedTuple):
 
 class Shares:
     def __init__(
-        self, file: BinaryIO, wholes: Sequence[Share], spreads: bool = True, part: int = 0
+        self,
+        file: BinaryIO,
+        wholes: Sequence[Share],
+        spreads: bool = True,
+        part: int = 0,
+        check: Callable[[], None] = lambda: None,
     ) -> None:
         """The locks last until the file is closed. `wholes` is what the job has on each node.
 
         Unless it `spreads`, a step takes the first nodes that can hold it, however busy. A step in
         several parts of a heterogeneous job must take its shares in the order of those.
+        `check` is called at each turn of a wait, and raises if that is in vain.
         """
         self._file = file
         self._wholes = wholes
-        self._spreads = spreads
+        self._spreads, self._check = spreads, check
         self._first = 1 + part * _BYTES_A_PART
 
     def take(self, candidates: Sequence[int], needs: Sequence[Share]) -> Taken | None:
@@ -60,9 +66,12 @@ class Shares:
                 if len(taken) == len(needs):
                     fcntl.lockf(self._file, fcntl.LOCK_UN, 1, 0)
                     return taken
-            fcntl.lockf(self._file, fcntl.LOCK_UN, 0, self._first)
+            self.give_back()
         fcntl.lockf(self._file, fcntl.LOCK_UN, 1, 0)
         return None
+
+    def give_back(self) -> None:
+        fcntl.lockf(self._file, fcntl.LOCK_UN, 0, self._first)
 
     def wait_for(self, candidates: Sequence[int], *choices: Sequence[Share]) -> Taken:
         """Meets the first of these lists of needs that can be met."""
@@ -77,6 +86,7 @@ class Shares:
             say(f"srun: waiting for {what if wanted else 'other steps to end'}")
         while taken is None:
             time.sleep(LOOK_AGAIN_S)
+            self._check()
             taken = take()
         return taken
 

@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -18,12 +18,13 @@ import msgspec
 from msgspec.structs import replace
 
 from hocket.agent.shim import node_lists
-from hocket.agent.shim.batch_folder import DEPUTY_OPTION
+from hocket.agent.shim.batch_folder import DEPUTY_OPTION, next_step
 from hocket.agent.shim.job_signals import NAME_VARIABLE
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
-from hocket.client.inside import forward_signals, lost_servers, merged, start_step
+from hocket.client.inside import forward_signals, lost_servers, merged, next_step_number, start_step
 from hocket.client.logins import own_variables
+from hocket.client.step_news import ComponentEnded
 from hocket.client.steps import Output, Step, StepLost, StepSpec
 from hocket.gate import job_servers
 from hocket.model.batch import (
@@ -37,20 +38,30 @@ from hocket.model.batch import (
 )
 from hocket.model.errors import HocketError
 from hocket.model.flow_settings import FOR_STEPS_VARIABLE, GIVEN_VARIABLE, assigned_in
+from hocket.model.parts import split_label
 from hocket.model.spec import in_words
 from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
 from hocket.slurm import components, pyxis
-from hocket.slurm.binding import nodes_in
 from hocket.slurm.commands import SRUN
+from hocket.slurm.components import Component
 from hocket.slurm.deputy import Caller, become_caller
-from hocket.slurm.environment import exported, job_named, umask_variable
-from hocket.slurm.layout import Task, as_one_step, lay_out, uses_pmix, with_variables
+from hocket.slurm.environment import exported, is_own_job, job_named, umask_variable
+from hocket.slurm.layout import (
+    Task,
+    TooFewNodesLeft,
+    as_one_step,
+    is_on_first_server,
+    lay_out,
+    uses_pmix,
+    with_variables,
+)
 from hocket.slurm.options import Options, cannot_honour, is_on, number, time_limit_s
 from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams, say
 from hocket.slurm.task_input import pass_input, passes_input
 
 STARTS_AT_ONCE = 32
+STEPS_OF_A_COMPONENT = 10**6  # the script's steps have lower numbers than any that start there
 WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has failed to start
 
 
@@ -74,9 +85,8 @@ def srun(arguments: Sequence[str]) -> int:
     if DEPUTY_OPTION in arguments[:1]:
         caller = become_caller(SRUN.parse(arguments := arguments[1:])[0])
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared, ExitStack() as tidying:
-        lost = lost_servers()  # then a step that no longer fits is the script's own affair
-        with nullcontext() if lost else failing_the_job():
-            pieces = list(_pieces(arguments, shared, caller, tidying, lost))
+        with failing_the_job():
+            pieces = list(_pieces(arguments, shared, caller, tidying))
         if caller and caller.has_terminal:
             options, wanted, tasks, _ = pieces[0]
             first = pieces[0]._replace(tasks=[min(tasks, key=lambda task: task.rank)])
@@ -100,23 +110,21 @@ def _pieces(
     shared: BinaryIO,
     caller: Caller | None,
     tidying: ExitStack,
-    lost: Sequence[int],
 ) -> Iterator[_Piece]:
     """Waits until the step has its share of the job."""
     steps, asked, laid_out = components.steps_of(arguments), [], []
     has_terminal = bool(caller and caller.has_terminal)
     for part, given, command in steps:  # all before `Streams` raises the limits
-        with components.seen_from(part):
-            options = _without_nodes(_read(given, command), lost)
-            has_input = caller.has_input if caller else passes_input(options)
-            laid_out.append(
-                tasks := lay_out(options, shared, has_input, has_terminal, command, part)
-            )
-            variables = ({} if steps[1:] else _flows(tasks)) | _step_variables(options)
-            variables[NAME_VARIABLE] = given.get("job-name") or Path(command[0]).name
-            wanted = StepSpec(tuple(command), variables, input=has_input)
-            asked.append((options, replace(wanted, container=_container(options))))
-    for (options, wanted), tasks in zip(asked, as_one_step(laid_out), strict=True):
+        options = _read(given, command, where := components.component(part))
+        has_input = caller.has_input if caller else passes_input(options)
+        tasks = lay_out(options, where, shared, has_input, has_terminal, command, lost_servers)
+        laid_out.append(tasks)
+        variables = ({} if steps[1:] or part else _flows(tasks)) | _step_variables(options, where)
+        variables[NAME_VARIABLE] = given.get("job-name") or Path(command[0]).name
+        wanted = StepSpec(tuple(command), variables, input=has_input)
+        asked.append((options, replace(wanted, container=_container(options))))
+    numbered = as_one_step(laid_out, _next_number(shared))
+    for (options, wanted), tasks in zip(asked, numbered, strict=True):
         tidying.callback((streams := Streams(options)).remove_marks)
         for task in tasks:
             streams.open(task.rank, task.pattern_values())
@@ -124,13 +132,11 @@ def _pieces(
         yield _Piece(options, replace(wanted, env=wanted.env | files), tasks, streams)
 
 
-def _without_nodes(options: Options, lost: Sequence[int]) -> Options:
-    """A step that names a lost node is left to fail there."""
-    if not lost or options.keys() & {"nodelist", "nodefile", "relative"}:
-        return options
-    hosts = job_servers.listed("HOCKET_ADDRESSES")
-    excluded = nodes_in(options["exclude"]) if options.get("exclude") else []
-    return options | {"exclude": ",".join([*excluded, *(hosts[rank] for rank in lost)])}
+def _next_number(shared: BinaryIO) -> int:
+    """The job's first server counts its steps. It is taken after their shares, as shims expect."""
+    number = None if is_on_first_server() else next_step_number()
+    before = STEPS_OF_A_COMPONENT * int(os.environ.get("HOCKET_PART", 0))
+    return before + (next_step(shared) if number is None else number)
 
 
 def _leave_to_caller(options: Options, wanted: StepSpec, task: Task) -> int:
@@ -148,6 +154,8 @@ def failing_the_job() -> Iterator[None]:
     """Notes a refusal for the shim, since the script may go on and exit with 0."""
     try:
         yield
+    except TooFewNodesLeft:  # with `--no-kill`, that is the script's own affair
+        raise
     except Exception as error:
         if path := os.environ.get(REFUSALS_VARIABLE):
             with Path(path).open("ab") as file:
@@ -155,19 +163,24 @@ def failing_the_job() -> Iterator[None]:
         raise
 
 
-def _read(given: Options, command: list[str]) -> Options:
+def _read(given: Options, command: list[str], where: Component) -> Options:
     """The options, with those of the variables. Every value is checked before any task starts."""
     if not (command and command[0]):
         raise HocketError("say what to run")
-    if given.get("jobid", own := os.environ.get("SLURM_JOB_ID")) != own:
+    own = os.environ.get("SLURM_JOB_ID")
+    if given.get("jobid", own) != own and not _is_here(given["jobid"]):
         raise cannot_honour(f"--jobid={given['jobid']}", "use `hocket exec` for another job")
     job = os.environ.get("HOCKET_JOB")
-    if own and job and job_named(own) not in (job, job.partition("_")[0]):
+    if own and job and not (is_own_job(own) or job_named(own) == job.partition("_")[0]):
         raise cannot_honour(f"SLURM_JOB_ID={own}", "use `hocket exec` for another job")
-    options = with_variables(given)
+    options = with_variables(given, where)
     number(options, "wait", 0)
     time_limit_s(options.get("time", "0"))
     return options
+
+
+def _is_here(job: str) -> bool:
+    return split_label(job)[0] == os.environ.get("HOCKET_JOB")
 
 
 def _flows(tasks: list[Task]) -> dict[str, str]:
@@ -177,10 +190,11 @@ def _flows(tasks: list[Task]) -> dict[str, str]:
     return assigned_in(given) | {GIVEN_VARIABLE: given} if given and is_whole else {}
 
 
-def _step_variables(options: Options) -> dict[str, str]:
+def _step_variables(options: Options, where: Component) -> dict[str, str]:
     """What all tasks get from srun's own process: variables, the umask and the limits."""
-    slurms = {name: value for name, value in os.environ.items() if name.startswith("SLURM_")}
+    slurms = {name: value for name, value in where.variables.items() if name.startswith("SLURM_")}
     inherited, _, assigned = exported(options.get("export", "ALL"), own_variables())
+    inherited = where.as_seen_there(inherited)
     kinds = {*(options.get("propagate") or "ALL").upper().split(",")}
     limits = {
         name: it
@@ -227,7 +241,8 @@ def _serving_pmix(
 
 def _run(pieces: list[_Piece]) -> int:
     """Returns the exit code of the first task to fail, whose end need not be heard of first."""
-    options, piece_of = pieces[0].options, {piece.tasks[0].part: piece for piece in pieces}
+    options = {name: it for piece in pieces[::-1] for name, it in piece.options.items()}
+    piece_of = {piece.tasks[0].part: piece for piece in pieces}
     groups = [list(group) for piece in pieces for _, group in _by_step(piece)]
     kills = options.get("kill-on-bad-exit", "0") != "0"
     wait_s, has_ended = number(options, "wait", 0), False
@@ -251,8 +266,13 @@ def _run(pieces: list[_Piece]) -> int:
         if limit_s := time_limit_s(options.get("time", "0")):
             _kill_after(limit_s, steps, all_started, "SIGTERM")
             _kill_after(limit_s + KILL_WAIT_S, steps, all_started)
-        if pieces[0].wanted.input:
-            threading.Thread(target=_pass_input, args=[steps, all_started], daemon=True).start()
+
+        def feed() -> None:
+            all_started.wait()
+            pass_input(it for it in steps if piece_of[tasks_of[it][0].part].wanted.input)
+
+        if any(piece.wanted.input for piece in pieces):
+            threading.Thread(target=feed, daemon=True).start()
         # A step that is lost or refused ends the job, and the others may be saving meanwhile.
         # If the job goes on, it ends only this srun, unless that has `--no-kill` too.
         waits = NO_KILL_VARIABLE not in os.environ or is_on(options, "no-kill")
@@ -321,7 +341,7 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
         try:
             return start_step(task.node_rank, spec, waits_on, task.part)
         except Refused as refusal:
-            if NO_CONTAINER in str(refusal):
+            if NO_CONTAINER in str(refusal) or isinstance(refusal, ComponentEnded):
                 with failing_the_job():
                     raise
             if refusal.code != "retry_later":
@@ -382,11 +402,6 @@ def _with_node_ranks(variables: dict[str, str]) -> dict[str, str]:
 @cache  # every server's request has the same lists
 def _as_node_ranks(names: str) -> str:
     return node_lists.as_node_ranks(names, job_servers.listed("HOCKET_ADDRESSES"))
-
-
-def _pass_input(steps: list[Step], all_started: threading.Event) -> None:
-    all_started.wait()
-    pass_input(steps)
 
 
 def _kill_after(

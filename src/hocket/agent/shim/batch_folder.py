@@ -9,7 +9,7 @@ folder, so root can safely look into it and remove it.
 import os
 from contextlib import suppress
 from pathlib import Path
-from typing import TypedDict
+from typing import BinaryIO, TypedDict
 
 SCRIPT_FILE, STEPS_FILE, REQUEUE_FILE, COMMANDS_FOLDER = "script", "steps", "requeue", "bin"
 REFUSALS_FILE = "refusals"
@@ -91,6 +91,19 @@ def asks_for_requeue(batch: BatchOrders | None) -> bool:
         if batch and batch["may_requeue"]:
             return Path(batch["folder"], REQUEUE_FILE).lstat().st_size > 0
     return False
+
+
+def count_a_step(batch: BatchOrders | None) -> int | None:
+    """The number of the job's next step, for an srun on another server."""
+    if not batch:
+        return None
+    with Path(batch["folder"], STEPS_FILE).open("ab", buffering=0) as file:
+        return next_step(file)
+
+
+def next_step(steps_file: BinaryIO) -> int:
+    steps_file.write(b".")  # so its size counts the steps
+    return steps_file.tell() - 1
 
 
 def refused_step(batch: BatchOrders | None) -> str:

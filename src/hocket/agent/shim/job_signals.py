@@ -47,7 +47,7 @@ class JobSignals:
                 return answer
             self._answers.append((key, answer := listed(steps)))
             if body.get("ends"):
-                tasks = (task for step in steps for task in step.running)
+                tasks = (task for step in steps if step.is_own for task in step.running)
                 self._told_tasks |= {id(task): (task, number.name) for task in tasks}
                 if is_for_the_command and self.command:
                     self._told_command = number.name

@@ -30,6 +30,7 @@ class StepNews:
         self._lock = threading.Lock()
         self._open: set[str] = set()
         self._has_overflowed = self._was_refused = False
+        self.seen_gone = frozenset[int]()  # node ranks; the scheduler's word may come much later
         self._lost_peer: int | None = None
         self._failure: tuple[float, float, float] | None = None  # when it was told, and the news
 
@@ -55,6 +56,8 @@ class StepNews:
                 self._open.discard(teller)
                 return False
             if what == "lost" and self._bears_losses:
+                if body.get("is_gone") and node_rank and len(self.seen_gone) < MOST_OPEN:
+                    self.seen_gone |= {node_rank}
                 return False
             if what == "open" and not is_ending:
                 if len(self._open) < MOST_OPEN:

@@ -20,7 +20,7 @@ from itertools import takewhile
 from queue import SimpleQueue
 from typing import NamedTuple
 
-from hocket.agent.shim.batch_folder import DEPUTY_OPTION, asks_for_requeue
+from hocket.agent.shim.batch_folder import DEPUTY_OPTION, asks_for_requeue, count_a_step
 from hocket.agent.shim.container import StepContainers
 from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.job_signals import EVERY_STEP, JobSignals, listed
@@ -99,6 +99,8 @@ class Steps:
         self._to_start: list[_Waiting] = []
         self._disavowed: set[Step] = set()
         self._is_closed = False
+        part = orders["environment"].get("HOCKET_PART", "0")
+        self._is_a_later_component = bool(orders["batch"]) and part != "0"
 
     def __len__(self) -> int:
         return len(self._steps)
@@ -156,7 +158,8 @@ class Steps:
                 self._end(name, "its client ended it")
         answer = {} if verb == "end" else self._pass_to(step, verb, body)
         # The script's own shim sees a request to requeue before the script sees its srun end.
-        is_requeued = not orders["processes"] and asks_for_requeue(orders["batch"])
+        has_the_script = orders["processes"] and not self._is_a_later_component
+        is_requeued = not has_the_script and asks_for_requeue(orders["batch"])
         is_void = step.is_lost or step in self._disavowed or is_requeued
         if is_own and step.is_own and is_void and (verb == "end" or answer.get("complete")):
             if not answer.get("events"):  # its output is given first
@@ -223,6 +226,8 @@ class Steps:
         """Refuses any further start."""
         with self.lock:
             self._is_closed = True
+            if self._is_a_later_component:  # no shim of its own holds the script back
+                self.disavow()
             for step in (at_work := self.at_work()):
                 step.room_at_end_bytes = step.room_at_end_bytes or ROOM_AT_END_BYTES // len(at_work)
             while self._to_start:
@@ -230,7 +235,7 @@ class Steps:
 
     def disavow(self) -> None:
         """The steps that still run will be lost to their clients, however well they exit."""
-        self._disavowed = {step for step in self._steps.values() if step.running}
+        self._disavowed |= {step for step in self._steps.values() if step.running}
 
     def warn_visitors(self, number: int) -> None:
         for step in filter(_is_a_visitor, self._steps.values()):
@@ -298,7 +303,10 @@ class Steps:
 
     def _hear(self, teller: str, body: Json) -> Json:
         if body["what"] == "asking":
-            return {"lost": [] if self.news.is_held else self.peers.lost}
+            lost = () if self.news.is_held else self.news.seen_gone.union(self.peers.lost)
+            return {"lost": sorted(lost), "is_signalled": not self.news.holds_back}
+        if body["what"] == "counting":
+            return {"step_number": count_a_step(self._orders["batch"])}
         if body["what"] in ("warned", "finished"):
             self.news.has_finished |= body["what"] == "finished" and not self._orders["processes"]
             return {"has_finished": self.news.has_finished}

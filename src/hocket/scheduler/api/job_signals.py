@@ -6,7 +6,7 @@ from msgspec import json, to_builtins
 
 from hocket.model import routes, steps
 from hocket.model.api import Problem
-from hocket.model.batch import SERVING_SCRIPT
+from hocket.model.batch import only_serves
 from hocket.model.job_signals import (
     EVERY_STEP,
     SERVERS_A_PAGE,
@@ -44,7 +44,7 @@ def _for_shims(job: Job, asked: SignalJob) -> bytes | None:
             f"job {job.id} is stoppable, and after {asked.signal} its script could go on with half "
             "a model; to have it save, use `scontrol requeue` or plain `scancel`",
         )
-    if spec.batch and spec.batch.script == SERVING_SCRIPT:  # which any signal would end
+    if spec.batch and only_serves(spec.batch.script):  # which any signal would end
         if to == "script":
             return None
         if ends:  # the script's own part would never learn why its step had left
