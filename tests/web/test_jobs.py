@@ -131,7 +131,8 @@ def test_a_job_is_cancelled_only_if_that_is_confirmed(page: Page, lab: Lab) -> N
         kept, unwanted = (alice.submit(JobSpec(("true",), 8, name)).job for name in ("a", "b"))
         visit(page, lab, "alice", "jobs")
         page.once("dialog", refuse)
-        page.get_by_label(f"Cancel job {kept}").click()
+        with page.expect_event("dialog"):
+            page.get_by_label(f"Cancel job {kept}").click()
         page.once("dialog", Dialog.accept)
         page.get_by_label(f"Cancel job {unwanted}").click()
         expect_jobs(page, kept, "2", "1")
@@ -142,6 +143,23 @@ def test_a_job_is_cancelled_only_if_that_is_confirmed(page: Page, lab: Lab) -> N
         page.get_by_text("Cancel", exact=True).click()
         expect(page.locator(".heading .badge")).to_have_text("cancelled")
         assert "admin" in alice.status(kept).reason
+
+
+def test_the_question_names_all_that_would_end(page: Page, lab: Lab) -> None:
+    spec = JobSpec(("true",), 1)
+    with lab.client("alice") as alice:
+        job = alice.submit_set([JobSpec(("true",), 1, hold=True), spec]).job
+        doomed, spared = (
+            alice.submit(JobSpec(("true",), 1, dependency=f"{after}:{job}", hold=True)).job
+            for after in ("afterok", "afterany")
+        )
+        visit(page, lab, "alice", "jobs")
+        page.once("dialog", Dialog.accept)
+        with page.expect_event("dialog") as asked:
+            page.get_by_label(f"Cancel job {job}+1").click()
+        assert asked.value.message.endswith(f"alice? That also cancels {job}+0, {doomed}.")
+        assert alice.wait(doomed, 60).state == "cancelled" and not alice.status(spared).cancelled
+        alice.cancel(spared)
 
 
 def test_another_sites_page_cannot_cancel_a_job(browser: Browser, lab: Lab) -> None:

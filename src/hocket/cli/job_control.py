@@ -16,7 +16,7 @@ from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobIds, SiteFo
 from hocket.cli.output import AsJson, after_a_change, note, print_json, tell_of
 from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
-from hocket.client.several import cancel_each, for_each
+from hocket.client.several import by_sets, cancel_each, for_each
 from hocket.model import routes, words
 from hocket.model.api import FINISHED, Done, Input, JobQuery, JobSummary, StateFilter
 from hocket.model.errors import HocketError
@@ -192,7 +192,7 @@ def _to_cancel(client: Client, query: JobQuery) -> list[str]:
             if each.name != query.name and each.state not in FINISHED:
                 advice = "give the array or its elements by number"
                 raise HocketError(f"job {each.job} has another name than its array; {advice}")
-    return [job.label for job in jobs]  # the number of a first part would name its whole set
+    return list(dict.fromkeys(by_sets(client, jobs, bool(query.name)).values()))
 
 
 def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str]:

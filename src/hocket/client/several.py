@@ -21,7 +21,8 @@ Answer = TypeVar("Answer")
 def cancel_each(
     client: Client, jobs: Sequence[str], state: StateFilter | None = None, missing_ok: bool = False
 ) -> Iterator[JobSummary]:
-    """As `for_each`, but many go in one request. One that is refused there is then sent alone.
+    """As `for_each`, but many go in one request, where the parts of a set end in one entry. One
+    that is refused there is then sent alone.
 
     The caller's own job, array or set goes last, since that ends the caller.
     """
@@ -32,7 +33,7 @@ def cancel_each(
     places = itertools.count()
 
     def cancel(job: str) -> JobSummary | None:
-        if (place := next(places)) % MOST_CANCELLATIONS == 0 and len(jobs) > MOST_NAMED:
+        if (place := next(places)) % MOST_CANCELLATIONS == 0 and len(jobs) > 1:
             some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]))
             try:
                 sent.update(client.call(routes.CANCEL_SEVERAL, some).jobs)
@@ -51,6 +52,25 @@ def cancel_each(
 
     answers: Iterator[JobSummary | None] = for_each(jobs, cancel, sent_ahead=sent)
     return filter(None, answers)
+
+
+def by_sets(client: Client, chosen: Sequence[JobSummary], is_by_name: bool) -> dict[str, str]:
+    """By job, what to cancel for those that a filter has chosen: a part, or else its whole set.
+
+    A name chooses a set only if all its parts have it, even those that have finished.
+    """
+    names, sets = {job.job: job.label for job in chosen}, dict[str, list[JobSummary]]()
+    for job in chosen:
+        if job.part:
+            sets.setdefault(job.part.first(job.job), []).append(job)
+    for first, own in sets.items():
+        has_all = own[0].part and len(own) == own[0].part.count
+        every = own if has_all else client.status(own[0].job).parts
+        others = [it for it in every if it.job not in names]
+        is_spared = any(not (it.finished_s or it.cancelled) for it in others)
+        if not (is_spared or (is_by_name and any(it.name != own[0].name for it in others))):
+            names |= dict.fromkeys((job.job for job in own), first)
+    return names
 
 
 def for_each(

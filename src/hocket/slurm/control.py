@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from hocket.client import Client
-from hocket.client.several import cancel_each, for_each
+from hocket.client.several import by_sets, cancel_each, for_each
 from hocket.gate.job_servers import listed
 from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, JobQuery, JobSummary, StateFilter
@@ -19,6 +19,7 @@ from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.changes import change
+from hocket.slurm.environment import is_own_job
 from hocket.slurm.job_words import array_id
 from hocket.slurm.options import Options, cannot_honour
 from hocket.slurm.other_tables import SCANCEL, SCONTROL
@@ -96,7 +97,7 @@ def _selected(client: Client, options: Options, words: Sequence[str]) -> list[Jo
 
 def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
     jobs = _selected(client, options, words)
-    ids = [job.label for job in jobs]  # the number of a first part would name its whole set
+    ids = list(by_sets(client, jobs, "name" in options).values())
     chosen, arrays = set(ids), {array_id(job) for job in jobs if array_id(job) != job.job}
     whole = {
         array  # which then takes one request
@@ -131,7 +132,7 @@ def scontrol(arguments: Sequence[str]) -> int:
             print(hostlist.compress(names if how == "hostlist" else hostlist.in_order(names)))
         case ["write", "batch_script", job, *file] if len(file) < 2:
             _write_script(job_ids([job])[0], file[0] if file else f"slurm-{job}.sh")
-        case ["requeue", job] if job_ids([job]) == [os.environ.get("HOCKET_JOB")]:
+        case ["requeue", job] if is_own_job(job):
             _requeue_own_job()
         case ["release", *words]:
             with Client.for_site() as client:

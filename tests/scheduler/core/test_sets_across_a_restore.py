@@ -54,6 +54,9 @@ def test_each_part_goes_on_or_has_ended_as_before(kind, ends, moment, first):
         site.hear(*numbers)
     if (kind, ends) == ("hetjob", [("1", CRASH)]) and moment != "absent":
         before[0] = "held"  # as any script that may have been requeued
+    if (kind, ends) == ("hetjob", [("2", LIMIT)]):
+        assert before[1] == "held"  # for a requeue, which a restored script cannot have
+        before[1] = "failed"
     assert ([site.state_of(job) for job in "12"], set(site.alive)) == (before, alive)
 
 

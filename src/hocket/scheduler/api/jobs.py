@@ -1,13 +1,14 @@
 """The routes about jobs."""
 
 import asyncio
+from collections import defaultdict
 from typing import Literal
 
 from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
 from hocket.model.arrays import split_id
-from hocket.model.batch import LOST_SCRIPT, Script
+from hocket.model.batch import LOST_SCRIPT, Script, only_serves
 from hocket.model.calendar import own_of
 from hocket.model.flow_settings import job_factor
 from hocket.model.flows import describe_outflows
@@ -98,7 +99,7 @@ async def cancel(call: Call[Cancellation]) -> api.JobSummary:
             return await _cancel_orphan(call, call.path["job"])
         raise
     if sets.named(call.replica, name := call.path["job"] if job.spec.part else job.id, job):
-        await _write_cancellations(call, name, job)
+        await _write_cancellation(call, {name: job})
         job = await recall.find(call.replica.history, job.id)
     return summary(call.replica.state, job)
 
@@ -117,26 +118,22 @@ async def _cancel_orphan(call: Call[Cancellation], name: str) -> api.JobSummary:
 
 @handlers.of(routes.CANCEL_SEVERAL)
 async def cancel_several(call: Call[Cancellations]) -> Cancelled:
-    replica, found = call.replica, dict[str, Job]()
-    await replica.read()
-    for name in call.input.jobs:
-        try:
-            if call.may_touch(job := await recall.find(replica.history, name)):
-                found[name] = job
-        except Refused as refusal:
-            if not _is_of_one_job(refusal):
-                raise
-    due = [name for name, job in found.items() if sets.named(replica, name, job)]
-    writes = (_write_cancellations(call, name, found[name]) for name in due)
+    replica, found = call.replica, await _found(call)
+    by_set = defaultdict[str, dict[str, Job]](dict)
+    for name, job in found.items():
+        if sets.named(replica, name, job):
+            by_set[job.spec.part.first(job.id) if job.spec.part else job.id][name] = job
+    writes = (_write_cancellation(call, own) for own in by_set.values())
     errors = await asyncio.gather(*writes, return_exceptions=True)
     try:
-        for name, error in zip(due, errors, strict=True):
-            if isinstance(error, Refused) and _is_of_one_job(error):
-                del found[name]
-            elif error:
-                raise error
-            else:
-                found[name] = await recall.find(replica.history, name)
+        for own, error in zip(by_set.values(), errors, strict=True):
+            for name in own:
+                if isinstance(error, Refused) and _is_of_one_job(error):
+                    del found[name]
+                elif error:
+                    raise error
+                else:
+                    found[name] = await recall.find(replica.history, name)
     except Refused as refusal:
         if all(isinstance(it, Refused) and it.problem.code != "unknown" for it in errors):
             raise
@@ -144,28 +141,39 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
     return Cancelled({name: summary(replica.state, job) for name, job in found.items()})
 
 
+async def _found(call: Call[Cancellations]) -> dict[str, Job]:
+    """By name, those that the caller may touch."""
+    found = dict[str, Job]()
+    await call.replica.read()
+    for name in call.input.jobs:
+        try:
+            if call.may_touch(job := await recall.find(call.replica.history, name)):
+                found[name] = job
+        except Refused as refusal:
+            if not _is_of_one_job(refusal):
+                raise
+    return found
+
+
 def _is_of_one_job(refusal: Refused) -> bool:
     return refusal.problem.code not in ("unavailable", "store_full", "unknown")
 
 
-async def _write_cancellations(
-    call: Call[Cancellation] | Call[Cancellations], name: str, job: Job
+async def _write_cancellation(
+    call: Call[Cancellation] | Call[Cancellations], named: dict[str, Job]
 ) -> None:
-    for done, each in enumerate(sets.named(call.replica, name, job)):
-        try:
-            if not call.replica.state.jobs.get(each.id, each).cancelled:
-                await _write_cancellation(call, each)
-        except Refused as refusal:
-            if done:
-                raise Refused("unknown", refusal.problem.message) from None
-            raise
-
-
-async def _write_cancellation(call: Call[Cancellation] | Call[Cancellations], job: Job) -> None:
-    if _is_from_a_backup(call.replica, job):
+    """Of one job, or of all that these names stand for in one set."""
+    own = {it.id: it for name, job in named.items() for it in sets.named(call.replica, name, job)}
+    if not own:
+        return
+    if any(_is_from_a_backup(call.replica, it) for it in own.values()):
         check_agents_have_called(call.replica)
-    command = commands.Cancel(job.id, call.caller.name, call.input.state)
-    words = f"POST {routes.CANCEL.path.format(job=job.id)}" * (job.user != call.caller.name)
+    is_whole = any(sets.is_whole(name, job) for name, job in named.items())
+    first, *others = own
+    command = commands.Cancel(first, call.caller.name, call.input.state, tuple(others), is_whole)
+    job = next(iter(named.values()))
+    path = routes.CANCEL.path.format(job=job.id if is_whole else ",".join(own))
+    words = f"POST {path}" * (job.user != call.caller.name)
     try:
         is_plain = not (command.only or words)
         await call.replica.write(
@@ -243,12 +251,15 @@ async def status(call: Call[api.Input]) -> api.JobDetail:
     if job.is_placed:
         await call.replica.summaries.refresh([job.id])
         job = await recall.find(call.replica.history, job.id)
-    return await _with_its_set(call.replica, job)
+    shown = await _with_its_set(call.replica, job)
+    return sets.with_what_it_would_end(call.replica.state, job, shown)
 
 
 @handlers.of(routes.SCRIPT)
 async def script(call: Call[api.Input]) -> Script:
     job = await call.job()
+    if job.spec.part and job.spec.batch and only_serves(job.spec.batch.script):
+        job = await call.job(job.spec.part.first(job.id))
     if not job.spec.batch or job.spec.batch.script in (LOST_SCRIPT, tickets.NO_SCRIPT):
         why = "it is lost" if job.spec.batch else "it is no batch job"
         raise Refused("not_found", f"job {job.id} has no script, since {why}")
@@ -259,7 +270,9 @@ async def _with_its_set(replica: Replica, job: Job) -> api.JobDetail:
     shown = detail(replica, job)
     if not job.spec.part:
         return shown
-    own = (job if it.id == job.id else it for it in await sets.parts_of(replica, job))
+    own = [job if it.id == job.id else it for it in await sets.parts_of(replica, job)]
+    with_the_set = tuple(it.id for it in own if it.backoff.cancelled_with_its_set)
+    shown = replace(shown, cancelled_with_the_set=with_the_set)
     return replace(shown, parts=tuple(summary(replica.state, it, with_nodes=True) for it in own))
 
 

@@ -118,11 +118,19 @@ export function elements(job) {
 }
 
 // The question names the job, since the rows may have moved just before the click.
+function whatElseEnds({ ends_with_it: others, may_end_more: more }) {
+  const names = [...others, ...(more ? ["any others that wait for it to succeed"] : [])];
+  return names.length ? ` That also cancels ${names.join(", ")}.` : "";
+}
+
 export function cancelButton(job) {
   const label = format.label(job); // the number of a first part would name its whole set
   const cancel = async () => {
     const what = job.array ? "every element of array" : "job";
-    if (!confirm(`Cancel ${what} ${label}${job.name && ` (${job.name})`} of ${job.user}?`)) return;
+    const question = `Cancel ${what} ${label}${job.name && ` (${job.name})`} of ${job.user}?`;
+    const sequel = await get(`jobs/${label}`).then(whatElseEnds, () =>
+      " The scheduler did not say which other jobs would end with it.");
+    if (!confirm(question + sequel)) return;
     await post(`jobs/${label}/cancel`).catch(({ code, message }) =>
       alert(`Job ${label} ${UNSURE.includes(code) ? "may not be" : "was not"} cancelled: ${message}.`));
     dispatchEvent(new Event("changed"));

@@ -10,6 +10,7 @@ A job is held for any of these, and is queued when none is left:
     a key that is lacking    until the leader has it: see `keys_at_hand`
     its `dependencies`       until those jobs have ended
     its array                until `arrays` lets it in
+    its set's script         until that ends or is to run again, if it has run out of time itself
 
 The planner does not know of a held job, so it earns nothing by waiting. It loses any promised
 start, and joins the back of the queue. Only a restore leaves it its age.
@@ -21,7 +22,7 @@ from hocket.model import words
 from hocket.model.api import Hold
 from hocket.scheduler.core.attempts import doubts, resources
 from hocket.scheduler.core.attempts.transitions import Event, move
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import elements, parts
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import without_plan
@@ -101,6 +102,8 @@ def why_held(state: State, job: Job) -> str:
     reasons = [_why(state, job, why) for why in job.holds]
     if job.awaits:
         reasons.append(f"it waits for {words.listing([one.in_words for one in job.awaits], 4)}")
+    if parts.awaits_its_script(state, job):
+        reasons.append(f"{job.latest.outcome.reason}, and its set's script still runs")
     return ", and ".join(filter(None, [*reasons, job.unmet]))
 
 

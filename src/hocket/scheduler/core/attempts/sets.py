@@ -13,7 +13,8 @@ Parts that fail apart are ordinary jobs from then on. Otherwise:
     is cancelled                go on, unless the set has yet to start
 
 A batch script runs in the first part, and the others only serve its steps. They end as it does, and
-the time limit of one of them ends no other.
+the time limit of one of them ends no other. That one gives up its servers and is held, since the
+script may yet run again and need it.
 
 `settle` runs after each command that has changed such a part, so no entry leaves a set torn.
 """
@@ -44,10 +45,37 @@ def settle(state: State) -> None:
                 if other.starts_with and (other.is_finished or other.cancelled):
                     _after_an_end(state, other)
         own = [it for it in parts.unfinished(state, job) if it.starts_with and _goes_on(it)]
+        own = [_in_step_with_its_script(state, it) for it in own]
         for each in own:  # this look serves them all
             changed.pop(each.id, None)
-        if own:
+        if own := [it for it in own if not parts.awaits_its_script(state, it)]:
             _keep_together(state, own)
+
+
+def ended_by_cancelling(state: State, job: Job) -> list[Job]:
+    """The other parts that a cancellation of this one alone would end."""
+    others = _others(state, job) if job.starts_with else []
+    has_the_script = job.spec.batch and parts.is_first(job)
+    return others if has_the_script or not _has_started(state, job, others) else []
+
+
+def _others(state: State, job: Job) -> list[Job]:
+    return [it for it in parts.unfinished(state, job) if it.id != job.id and _goes_on(it)]
+
+
+def _is_out_of_time(job: Job) -> bool:
+    """Of a part that only serves steps, and would have failed but for its script."""
+    is_away = not (job.is_placed or job.holds or _is_restored(job) or parts.is_first(job))
+    return bool(job.spec.batch) and job.stop_cause == "time_limit" and is_away
+
+
+def _in_step_with_its_script(state: State, job: Job) -> Job:
+    if _is_out_of_time(job) and parts.awaits_its_script(state, job) != (job.state == "held"):
+        if job.state == "held":
+            holds.reconsider(state, job, "is queued again with its script")
+        else:
+            holds.hold(state, job, None)
+    return state.jobs[job.id]
 
 
 def _goes_on(job: Job) -> bool:
@@ -68,8 +96,7 @@ def _has_run(job: Job) -> bool:
 
 
 def _after_an_end(state: State, job: Job) -> None:
-    others = [it for it in parts.unfinished(state, job) if it.id != job.id and _goes_on(it)]
-    end = _end_of(job)
+    others, end = _others(state, job), _end_of(job)
     is_called_off = end == "cancel" and not _has_started(state, job, others)
     if _has_ended_its_set(job) or (
         is_called_off and not any(_is_in_doubt(state, it) for it in others)
@@ -116,8 +143,14 @@ def _end(state: State, own: list[Job], end: End, reason: str) -> None:
         if end == "fail" and job.may_have_run and job.latest.held_end_s:
             job = replace(job, reason=job.latest.outcome.reason or reason)
             lifecycle.finish(state, job, "fail", job.latest.held_end_s)
+        elif end != "cancel" and _is_out_of_time(job):
+            job, attempt = transitions.move(state, job, "hold", None), job.latest
+            ended_s = min(attempt.started_s + attempt.lasted_s, state.ledger.at_s)
+            lifecycle.finish(state, replace(job, reason=attempt.outcome.reason), "fail", ended_s)
         elif end == "cancel" or not _has_begun(job):
-            lifecycle.cancel(state, job, reason)
+            lifecycle.cancel(
+                state, job.with_backoff(cancelled_with_its_set=end == "cancel"), reason
+            )
         else:
             transitions.stop(
                 state, state.put_job(job.with_backoff(set_end=end)), "eviction", reason

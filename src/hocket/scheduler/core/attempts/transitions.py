@@ -141,6 +141,11 @@ def _had_little_time(state: State, job: Job) -> bool:
     return job.is_renewable and had_little
 
 
+def _serves_a_script(state: State, job: Job) -> bool:
+    """That may yet run again, and would need it. Meanwhile `sets` holds it."""
+    return bool(parts.script_of(state, job)) and not job.restored
+
+
 _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
     (hardware.excuses, "recover"),
     (crowding.excuses, "renew"),
@@ -156,6 +161,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
         (_saved_to_go_on, "renew"),
         (was_asked_to_go_on, "renew"),
         (_had_little_time, "renew"),
+        (_serves_a_script, "requeue"),
         (_always, "fail"),
     ],
     "failure": _AFTER_FAILURE,

@@ -30,7 +30,10 @@ def cancel(state: State, command: commands.Cancel, spared: Container[str] = ()) 
     if job.array:
         _cancel_array(state, job, states, command.by, spared)
     elif (parts.held_up_by(state, job) or job).state in states and job.id not in spared:
-        lifecycle.cancel(state, elements.find(state, job.id), f"{command.by} cancelled it")
+        job = elements.find(state, job.id).with_backoff(
+            cancelled_with_its_set=command.is_of_the_set
+        )
+        lifecycle.cancel(state, job, f"{command.by} cancelled it")
     return Done(f"What was {command.only} of job {job.id} is cancelled.") if command.only else None
 
 

@@ -98,10 +98,11 @@ def _with_whole_limit(state: State, command: Update) -> JobUpdate:
     change = command.change
     if command.longer_by_s is None:
         return change
-    job = elements.shown(state, command.job)
+    own = _going_on(state, command)
+    job = own[0] if own else elements.shown(state, command.job)
     if (old_s := change.time_limit_s or job.spec.time_limit_s) is None:
         raise Refused("conflict", f"job {job.id} has no time limit to make longer or shorter")
-    if job.id in state.arrays or parts.is_first(job):
+    if job.id in state.arrays or own:
         for each in _reached(state, replace(command, change=JobUpdate(time_limit_s=old_s)))[1]:
             if each.spec.time_limit_s != job.spec.time_limit_s:
                 raise Refused("conflict", f"job {each.id} has its own time limit; give a whole one")
@@ -164,11 +165,11 @@ def _with_a_new_version(state: State, job: Job) -> Job:
 
 def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
     """The job, and if it is an array, those of its elements that change with it."""
-    job = state.jobs.get(command.job)
-    if job and parts.is_first(job) and not command.is_of_one_part and command.change.name is None:
-        alone = (replace(command, job=it.id, is_of_one_part=True) for it in _going_on(state, job))
+    if own := _going_on(state, command):
+        alone = (replace(command, job=it.id, is_of_one_part=True) for it in own)
         first, *others = (_reached(state, each)[0] for each in alone)
         return first, others
+    job = state.jobs.get(command.job)
     if job and job.is_placed and command.change.priority is None and command.change.name is None:
         return job, []
     if replace(command.change, trainer=None) != JobUpdate():
@@ -183,8 +184,11 @@ def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
     return job, job_control.reached(state, job, STATES_NAMED["active"])
 
 
-def _going_on(state: State, first: Job) -> list[Job]:
-    return [it for it in parts.unfinished(state, first) if not it.cancelled] or [first]
+def _going_on(state: State, command: Update) -> list[Job]:
+    """The parts that it reaches, if it is for a whole set."""
+    is_for_one = command.is_of_one_part or command.change.name is not None
+    own = () if is_for_one else parts.of_the_set(state, command.job)
+    return [it for it in own if not (it.is_finished or it.cancelled)]
 
 
 def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> bool:

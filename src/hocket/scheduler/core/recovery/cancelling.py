@@ -16,21 +16,40 @@ from hocket.scheduler.core.state.state import State
 
 
 def cancel(state: State, command: commands.Cancel) -> Done | None:
+    if not command.parts:
+        return _cancel_one(state, command)
+    own = [it for it in map(state.jobs.get, (command.job, *command.parts)) if it]
+    for job in own:  # so that a refusal changes nothing
+        _spared(state, job, command)
+    answers = [_cancel_one(state, replace(command, job=job.id)) for job in own]
+    return next(filter(None, answers), None)
+
+
+def _cancel_one(state: State, command: commands.Cancel) -> Done | None:
     if not elements.known(state, command.job) and (servers := state.orphaned_on(command.job)):
         return _end_orphan(state, servers, command)
-    job, states = elements.shown(state, command.job), STATES_NAMED[command.only]
+    job = elements.shown(state, command.job)
     if job.is_finished or job.cancelled:
         return None
-    begun, spared = _running_though_held(state, job), set[str]()
-    if "held" in states and "running" not in states and doubts.why_it_may_have_begun(state, job):
-        if server := state.unheard_server():
-            advice = "try again later, or cancel it whatever its state"
-            raise Refused("conflict", f"job {job.id} may be running on {server}; {advice}")
-        spared = {each.id for each in begun}
-    answer = job_control.cancel(state, command, spared)
+    begun = _running_though_held(state, job)
+    answer = job_control.cancel(state, command, _spared(state, job, command))
     for each in begun if command.only == "running" else ():
+        each = each.with_backoff(cancelled_with_its_set=command.is_of_the_set)
         lifecycle.cancel(state, each, f"{command.by} cancelled it")
     return answer
+
+
+def _spared(state: State, job: Job, command: commands.Cancel) -> set[str]:
+    """What runs though it is held, if only jobs that wait are to be cancelled."""
+    states = STATES_NAMED[command.only]
+    if job.is_finished or job.cancelled or "held" not in states or "running" in states:
+        return set()
+    if not doubts.why_it_may_have_begun(state, job):
+        return set()
+    if server := state.unheard_server():
+        advice = "try again later, or cancel it whatever its state"
+        raise Refused("conflict", f"job {job.id} may be running on {server}; {advice}")
+    return {each.id for each in _running_though_held(state, job)}
 
 
 def _running_though_held(state: State, job: Job) -> list[Job]:

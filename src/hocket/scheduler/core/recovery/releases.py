@@ -26,9 +26,9 @@ _TAKES_NO_SIZE = "takes no --accelerators, which is for a size that a restore ha
 def release(state: State, command: commands.Release) -> Done:
     """An operator's release ends the hold of a restore if there is one, and then no other."""
     job_control.check_credentials(state, command)
-    job = elements.shown(state, command.job)
-    if job.spec.part and (own := _held_parts(state, job, command)):
+    if own := _held_parts(state, command):
         return _release_set(state, own, command)
+    job = elements.shown(state, command.job)
     if not command.by_user and job.array and (held := elements.held_by_restore(state, job)):
         return _release_elements(state, job, held, command)
     if not command.by_user and "restore" in job.holds:
@@ -45,11 +45,13 @@ def release(state: State, command: commands.Release) -> Done:
     return Done(f"Job {job.id} is released, but is {job.state}, because {job.reason}.")
 
 
-def _held_parts(state: State, job: Job, command: commands.Release) -> list[Job]:
+def _held_parts(state: State, command: commands.Release) -> list[Job]:
     """The first part stands for all. So does any that must start with others, after a restore."""
-    held = [it for it in parts.unfinished(state, job) if it.holds and not it.cancelled]
+    whole, job = parts.of_the_set(state, command.job), state.jobs.get(command.job)
+    own = whole or (parts.of(state, job) if job and job.starts_with else [])
+    held = [it for it in own if it.holds and not it.cancelled]
     is_restored = not command.by_user and any("restore" in it.holds for it in held)
-    return held if parts.is_first(job) or (is_restored and job.starts_with) else []
+    return held if whole or is_restored else []
 
 
 def _release_set(state: State, held: list[Job], command: commands.Release) -> Done:

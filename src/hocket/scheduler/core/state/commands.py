@@ -172,6 +172,8 @@ class Cancel(_Command, frozen=True):
     job: str
     by: str
     only: StateFilter | None = None  # if it is in this state
+    parts: tuple[str, ...] = ()  # further ones of its set, which end in the same entry
+    is_of_the_set: bool = False  # and not only of some parts, which the set could do without
 
 
 class PutOnHold(_Command, frozen=True):

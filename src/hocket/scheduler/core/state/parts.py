@@ -1,6 +1,9 @@
 """Finds the parts of a job's set. `model.parts` says how they are numbered."""
 
+import math
+
 from hocket.model.messages import PlacedPart
+from hocket.model.parts import MOST_PARTS
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -10,6 +13,17 @@ def of(state: State, job: Job) -> list[Job]:
     if not (part := job.spec.part):
         return [job]
     return [state.jobs[name] for name in part.jobs(job.id) if name in state.jobs]
+
+
+def of_the_set(state: State, number: str) -> list[Job]:
+    """Likewise by the set's number, even once its first part is in the history. Else empty."""
+    if job := state.jobs.get(number):
+        return of(state, job) if is_first(job) else []
+    for index in range(1, MOST_PARTS) if number.isdecimal() else ():
+        job = state.jobs.get(str(int(number) + index))
+        if job and job.spec.part and job.spec.part.index == index:
+            return of(state, job)
+    return []
 
 
 def unfinished(state: State, job: Job) -> list[Job]:
@@ -22,8 +36,36 @@ def held_up_by(state: State, job: Job) -> Job | None:
     return next((each for each in own if each.holds or each.awaits), None)
 
 
+def script_of(state: State, job: Job) -> Job | None:
+    """Of a part that only serves a script's steps, the part that has the script, if it goes on."""
+    if not (job.spec.batch and job.spec.part and job.spec.part.index):
+        return None
+    script = state.jobs.get(job.spec.part.first(job.id))
+    return script if script and not (script.is_finished or script.cancelled) else None
+
+
+def awaits_its_script(state: State, job: Job) -> bool:
+    """Whether it has run out of time while its script runs. It ends or returns with that."""
+    if job.stop_cause != "time_limit" or job.is_placed or job.is_finished or job.restored:
+        return False
+    script = script_of(state, job)
+    return bool(script and script.is_placed and not script.latest.standby)
+
+
+def _is_to_end_too(state: State, script: Job) -> bool:
+    """Each part counts its limit from its own start, and the script's comes a little later."""
+    left_s = script.time_left_s or math.inf
+    out_of_time = (it for it in of(state, script) if awaits_its_script(state, it))
+    return script.state == "stopping" or any((it.time_left_s or 0) >= left_s for it in out_of_time)
+
+
 def placed(state: State, job: Job, node_rank: int) -> tuple[PlacedPart, ...]:
-    """For the launch of this task."""
+    """For the launch of this task. Empty if it is to keep the last list that it had.
+
+    A script goes on without a part that leaves its list, so one that is to end is not told.
+    """
+    if job.spec.batch and is_first(job) and _is_to_end_too(state, job):
+        return ()
     most_peers = None if job.spec.batch and is_first(job) and node_rank == 0 else 1
     return tuple(
         PlacedPart(

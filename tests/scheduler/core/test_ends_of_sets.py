@@ -1,0 +1,96 @@
+"""A set ends as one, and a part that only serves steps lasts as long as its script."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.job_control import JobUpdate
+from hocket.model.messages import Exit
+from hocket.scheduler.core.jobs import history
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
+from tests.scheduler.core.driver import OK
+from tests.scheduler.core.test_sets import CRASH, ONE, SCRIPT, TOLD, place, running, states
+
+OUT_OF_TIME = Exit("time_limit")
+HOUR, MINUTE = (replace(SCRIPT, time_limit_s=it) for it in (3600.0, 60.0))
+
+
+def store(site):
+    link = replace(site.state.ledger.history.head.link, serial=history.last_serial(site.state))
+    site.do(commands.Stored(link))
+
+
+def listed(site):
+    """The parts of which the script is told. With none, it keeps the list that it has."""
+    (launch,) = desired(site.state, 0).launches
+    return [part.index for part in launch.parts]
+
+
+@pytest.mark.parametrize("is_of_the_set", [False, True])
+def test_one_command_cancels_several_parts_and_says_whether_it_meant_the_set(is_of_the_set):
+    site = running(ONE, ONE, ONE)
+    site.report(0, "1", OK)
+    site.do(commands.Cancel("1", "alice", None, ("2", "3"), is_of_the_set))
+    marks = [(it.cancelled, it.backoff.cancelled_with_its_set) for it in site.state.jobs.values()]
+    assert marks == [(False, False), *[(True, is_of_the_set)] * 2]
+
+
+@pytest.mark.parametrize("is_first_gone", [False, True])
+@pytest.mark.parametrize("asked", [(JobUpdate(time_limit_s=90.0), None), (JobUpdate(), 30.0)])
+def test_its_number_reaches_its_parts_though_the_first_is_in_the_history(is_first_gone, asked):
+    site = running(*[replace(ONE, time_limit_s=60.0)] * 3)
+    site.report(0, "1", OK)
+    if is_first_gone:
+        store(site)
+    assert ("1" not in site.state.jobs) == is_first_gone
+    site.do(commands.Update("1", "admin", asked[0], longer_by_s=asked[1]))
+    assert [site.state.jobs[it].spec.time_limit_s for it in "23"] == [90.0] * 2
+
+
+def test_so_does_a_release():
+    site = running(*[replace(ONE, restarts=1)] * 2)
+    site.report(0, "1", OK)
+    site.report(1, "2", CRASH)
+    site.do(commands.PutOnHold("2", "alice"))
+    store(site)
+    site.do(commands.Release("1", "alice", by_user=True))
+    assert states(site) == ["queued"]
+
+
+@pytest.mark.parametrize("limit", [HOUR, MINUTE])
+@pytest.mark.parametrize("is_script_first", [False, True])
+def test_a_part_that_ran_out_of_time_returns_with_its_script(limit, is_script_first):
+    site = running(HOUR, limit)
+    ends = [(1, "2", OUT_OF_TIME), (0, "1", replace(OUT_OF_TIME, requeue=True))]
+    for end in ends[:: -1 if is_script_first else 1]:
+        site.report(*end)
+    site.wait(600)
+    assert states(site) == ["queued"] * 2
+    place(site, (0,), (1,))
+    assert states(site) == ["starting"] * 2
+
+
+@pytest.mark.parametrize(("end", "state"), [(OK, "succeeded"), (CRASH, "failed")])
+def test_or_else_gives_up_its_servers_and_fails_as_the_script_ends(end, state):
+    site = running(HOUR, MINUTE)
+    site.wait(60)
+    site.report(1, "2", OUT_OF_TIME)
+    assert states(site) == ["running", "held"] and not site.busy_slots[1]
+    site.wait(600)
+    site.report(0, "1", end)
+    script, part = site.state.jobs.values()
+    assert states(site) == [state, "failed"] and part.stop_cause == "time_limit"
+    assert part.finished_s < script.finished_s - 500
+
+
+def test_the_script_is_told_only_of_a_part_that_it_is_to_outlive():
+    site = running(HOUR, MINUTE, HOUR, HOUR)
+    site.report(1, "2", OUT_OF_TIME)
+    assert listed(site) == [0, 2, 3]
+    site.report(2, "3", OUT_OF_TIME)
+    assert listed(site) == []
+    site.do(commands.Update("1", "admin", JobUpdate(time_limit_s=7200.0), is_of_one_part=True))
+    assert listed(site) == [0, 3]
+    site.do(commands.Cancel("1", "alice"))
+    site.report(3, "4", TOLD)
+    assert listed(site) == []

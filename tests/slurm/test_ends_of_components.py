@@ -1,0 +1,74 @@
+"""Every end of a batch job comes to the same, whichever component has its trainer."""
+
+from pathlib import Path
+
+import pytest
+
+from hocket.client import Client
+from hocket.lab.lab import Lab
+from tests.slurm.test_components import sbatch, states
+from tests.slurm.test_scripts import printed
+from tests.waiting import DEADLINE_S, eventually
+
+pytestmark = pytest.mark.usefixtures("commands")
+
+SHAPES = {
+    "one": ("#SBATCH -N2 --gpus-per-node=8", "-r1 -N1 -n1"),
+    "two": ("#SBATCH -N1 --gpus-per-node=8\n#SBATCH hetjob\n#SBATCH -G8", "--het-group=1 -n1"),
+}
+TRAINER = "trap 'touch saved; exit 0' TERM; touch began; sleep 600 & wait"
+
+
+@pytest.fixture(params=SHAPES)
+def script(request: pytest.FixtureRequest) -> str:
+    """Its beginning. Like most, its trainer saves when it is told to end, and exits with 0."""
+    lines, where = SHAPES[request.param]
+    return f'\n{lines}\ntrain() {{ srun {where} sh -c "${{1:-{TRAINER}}}"; }}\n'
+
+
+def ends(client: Client, job: str) -> set[str]:
+    return {line.partition("|")[2].split()[0] for line in states(client, job)}
+
+
+def test_it_publishes_nothing_at_its_time_limit(client: Client, script: str) -> None:
+    job = sbatch(f"{script}train; touch published", "--time=0:10")
+    follower = printed(f"sbatch --parsable -d afterok:{job} --wrap true")
+    assert ends(client, job) == {"TIMEOUT"} and not Path("published").exists()
+    assert client.wait(follower, DEADLINE_S).state == "cancelled"
+
+
+@pytest.mark.parametrize("end", ["scancel {}", "scancel --name victim", "scontrol requeue {}"])
+def test_nor_if_its_script_is_the_last_to_hear(
+    lab: Lab, client: Client, script: str, end: str
+) -> None:
+    job = sbatch(f"{script}[ $SLURM_RESTART_COUNT ] && exit; train; touch published", "-J victim")
+    eventually(Path("began").exists)
+    (agent := lab.agents[client.status(job).tasks[0].server]).kill()
+    try:
+        printed(end.format(job))
+        eventually(Path("saved").exists)
+        eventually(lambda: all(it.finished_s or it.state == "queued" for it in later(client, job)))
+    finally:
+        agent.start()
+    assert client.wait(job, DEADLINE_S).state == ("succeeded" if "requeue" in end else "cancelled")
+    assert not Path("published").exists()
+
+
+def later(client: Client, job: str):
+    return client.status(job).parts[1:]
+
+
+def test_it_requeues_itself_whole_at_its_time_limit(client: Client, script: str) -> None:
+    trap = "trap 'until [ -e saved ]; do sleep 0.1; done; scontrol requeue $SLURM_JOB_ID' TERM"
+    again = "[ $SLURM_RESTART_COUNT ] && { train 'touch finished'; exit; }"
+    job = sbatch(f"{script}{again}\n{trap}\ntrain & wait $!", "--time=0:10")
+    assert client.wait(job, DEADLINE_S).state == "succeeded" and Path("finished").exists()
+
+
+def test_the_script_outlives_one_component_but_its_steps_there_fail(client: Client) -> None:
+    step = f'{{ srun --het-group=1 -G8 sh -c "{TRAINER}"; echo $? >>codes; }} &'
+    job = sbatch(f"\n{SHAPES['two'][0]}\n{step}\n{step}\nwait; touch went-on")
+    eventually(lambda: Path("began").exists() and "waiting for other" in Path("err").read_text())
+    printed(f"scancel {job}+1")
+    assert "component 1 has ended" in client.wait(f"{job}+0", DEADLINE_S).reason
+    assert sorted(Path("codes").read_text().split()) == ["1", "255"] and Path("went-on").exists()
