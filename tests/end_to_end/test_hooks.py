@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.core.events import HookEnded, TaskId
+from hocket.agent.executor.accounts import Accounts
 from hocket.agent.executor.devices import Devices, NvidiaGpus
 from hocket.agent.executor.hooks import HookCommands, HookRunner, hook_variables
 from hocket.cli.agent import hook_words
@@ -84,6 +85,21 @@ def test_it_is_told_the_jobs_own_gpus_whatever_their_order(tmp_path: Path) -> No
     gpus.uuid = "GPU-{}".format
     told = hook_variables(replace(launch(), slots=(2, 3)), None, gpus)
     assert (told["HOCKET_SLOTS"], told["CUDA_VISIBLE_DEVICES"]) == ("2,3", "GPU-2,GPU-3")
+
+
+@pytest.mark.parametrize(
+    ("user", "told"), [("root", ""), ("daemon", ""), ("0", ""), ("ann", "no-such-account\n" * 2)]
+)
+def test_no_hook_is_told_of_an_account_that_the_job_may_not_use(tmp_path, user, told):
+    (key := tmp_path / "key").touch(0o600)
+    (file := tmp_path / "told").touch()
+    command = "sh", "-c", f"echo $SLURM_JOB_USER >>{file}"
+    accounts, heard, name = Accounts(key, {"ann": "no-such-account"}), [], TaskId("1", 1)
+    runner = HookRunner(HookCommands(command, command), tmp_path, accounts, Devices())
+    asyncio.run(runner.run(name, "prolog", heard.append, launch(user=user)))
+    asyncio.run(runner.run(name, "epilog", heard.append))
+    assert heard == [HookEnded(name, "")] * 2
+    assert file.read_text() == told
 
 
 def test_a_program_that_is_missing_is_refused_at_once() -> None:

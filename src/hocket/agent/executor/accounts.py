@@ -12,6 +12,10 @@ from hocket.model.errors import HocketError
 FIRST_PERSON_UID = 1000  # below it are root and the system's own accounts
 
 
+class MissingAccount(HocketError):
+    """A prolog may yet make it."""
+
+
 @dataclass(frozen=True)
 class Accounts:
     """A user gets the account that the operator has mapped, or else the one of the same name."""
@@ -23,15 +27,19 @@ class Accounts:
         if self.credentials.stat().st_mode & 0o077:
             raise HocketError(f"jobs could read {self.credentials}; run `chmod 600` on it")
 
+    def name_of(self, user: str) -> str:
+        return self.mapped.get(user, user)
+
     def find(self, user: str) -> tuple[UnixAccount, dict[str, str]]:
         """The account, and the variables that a login would set."""
-        name = self.mapped.get(user, user)
+        name = self.name_of(user)
         try:
             entry = pwd.getpwnam(name)
         except KeyError:
             advice = "an operator can make one, or name another with the agent's --accounts"
             lack = f"this server has no account {name!r} for user {user}"
-            raise HocketError(f"{lack}; {advice}") from None
+            is_an_id = name.isdecimal()  # to a hook's `chown` or `find`, and so another's
+            raise (HocketError if is_an_id else MissingAccount)(f"{lack}; {advice}") from None
         if entry.pw_uid in (0, self.credentials.stat().st_uid):
             raise HocketError(f"account {name!r} could read the agent's credentials")
         if entry.pw_uid < FIRST_PERSON_UID and user not in self.mapped:

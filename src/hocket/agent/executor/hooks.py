@@ -19,7 +19,7 @@ from functools import partial
 from pathlib import Path
 
 from hocket.agent.core.events import Event, Hook, HookEnded, TaskId
-from hocket.agent.executor.accounts import Accounts
+from hocket.agent.executor.accounts import Accounts, MissingAccount
 from hocket.agent.executor.batch import account_variables
 from hocket.agent.executor.devices import Devices
 from hocket.agent.executor.disk_calls import in_own_thread
@@ -69,7 +69,7 @@ class HookRunner:
         """Without a launch, it has the variables of the task's prolog."""
         try:
             failure = await in_own_thread(partial(self._run, name, hook, launch))
-        except (OSError, ValueError) as error:
+        except Exception as error:
             failure = f"it could not be started: {error}"
         tell(HookEnded(name, failure))
 
@@ -86,7 +86,9 @@ class HookRunner:
         if launch:
             self.forget(name)
             folder.mkdir(0o700, parents=True)
-            variables = hook_variables(launch, self._accounts, self._devices)
+            variables = None  # its job fails as it starts, and no hook may act on that account
+            with suppress(HocketError):
+                variables = hook_variables(launch, self._accounts, self._devices)
             (folder / "new").write_text(json.dumps(variables))
             (folder / "new").rename(folder / "variables")
         with (folder / hook).open("a+b", buffering=0) as result:
@@ -104,8 +106,10 @@ class HookRunner:
             how = f"it did not end within {self._commands.timeout_s:g} s"
         return f"{how} ({words})" if (words := _end_of(output, TOLD_BYTES)) else how
 
-    def _execute(self, hook: Hook, variables: Mapping[str, str], result: int, output: Path) -> None:
-        if not (command := getattr(self._commands, hook)):
+    def _execute(
+        self, hook: Hook, variables: Mapping[str, str] | None, result: int, output: Path
+    ) -> None:
+        if variables is None or not (command := getattr(self._commands, hook)):
             os.write(result, b"0")
             return
         with output.open("wb") as printed:
@@ -121,7 +125,10 @@ class HookRunner:
 
 
 def hook_variables(launch: Launch, accounts: Accounts | None, devices: Devices) -> dict[str, str]:
-    """Slurm's, and Hocket's own. A hook may run as root, so it gets none of the submitter's."""
+    """Slurm's, and Hocket's own. A hook may run as root, so it gets none of the submitter's.
+
+    Raises `HocketError` if the job may not use its account.
+    """
     spec, here = launch.spec, launch.peers[launch.node_rank]
     hosts = hostlist.compress(peer.address for peer in launch.peers)
     array, index = split_id(launch.job)
@@ -139,7 +146,7 @@ def hook_variables(launch: Launch, accounts: Accounts | None, devices: Devices) 
         "SLURMD_NODENAME": here.address,
         "SLURM_CLUSTER_NAME": CLUSTER_NAME,
         "SLURM_JOB_NAME": spec.name,
-        "SLURM_JOB_USER": launch.user,
+        "SLURM_JOB_USER": accounts.name_of(launch.user) if accounts else launch.user,
         "SLURM_JOB_ACCOUNT": spec.tenant,
         "SLURM_JOB_PARTITION": spec.pool,
         "SLURM_JOB_WORK_DIR": spec.workdir,
@@ -147,9 +154,8 @@ def hook_variables(launch: Launch, accounts: Accounts | None, devices: Devices) 
         "SLURM_ARRAY_JOB_ID": None if index is None else array,
         "SLURM_ARRAY_TASK_ID": index,
     }
-    with suppress(HocketError):  # its job fails as it starts, and the server is not at fault
-        account, login = accounts.find(launch.user) if accounts else (None, {})
-        variables |= account_variables(account) | {"SLURM_JOB_USER": login.get("USER", launch.user)}
+    with suppress(MissingAccount):
+        variables |= account_variables(accounts.find(launch.user)[0] if accounts else None)
     texts = {name: str(value) for name, value in variables.items() if value is not None}
     return {name: text for name, text in texts.items() if fits(name, text)}
 
