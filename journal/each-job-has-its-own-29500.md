@@ -30,4 +30,4 @@ configuration file. `HOCKET_MEETS_OTHER_JOBS=1` is for that.
 
 - The `--master_port` that deepspeed gets as a job's command. Without BPF, as in the lab, two such jobs on a server would collide again.
 - 29500 is not mapped to `MASTER_PORT`: a job may use both at once, and `getsockname` could not tell which was meant.
-- Neighbours may bind the translated ports. Denying them would fail scripts that choose a port at random, as [with the gangs' ports](bugs/training-took-a-later-cpu-gangs-port.md).
+- Neighbours may bind the translated ports. Denying them would fail scripts that choose a port at random, as [with the gangs' ports](bugs/training-took-a-later-cpu-gangs-port.md). They were [closed later](bugs/neighbour-could-bind-a-jobs-own-29500.md).

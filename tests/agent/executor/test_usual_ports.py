@@ -1,5 +1,6 @@
 """Jobs that share a server each have their own 29500 and 29400, by this machine's real BPF."""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from ipaddress import ip_network
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.executor.ports import ports_of_others
 from hocket.agent.executor.usual_ports import own_networks, own_ports, translate_ports
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.client.scripts import fit_to_launchers
@@ -100,6 +102,15 @@ def test_an_agent_gives_neighbours_the_same_ports(site, scheduler):
         )
         eventually(lambda: all(scheduler.log(n).endswith("\n") for n in "123"))
         assert [scheduler.log(n) for n in "123"] == ["served\n"] * 3
+
+
+def test_no_neighbour_may_bind_a_job_s_own_copies():
+    places = [{"slots": (0,)}, {"slots": (1,)}, {"slots": (), "seat": SEATS[0], "accelerators": 0}]
+    jobs = [launch(**place) for place in places]
+    jobs = [replace(it, peers=(Peer(0, HERE, 29500 + it.places[0]),)) for it in jobs]
+    for job, other in itertools.product(jobs, jobs):
+        closed = set(own_ports(job).values()) & set(ports_of_others(other))
+        assert len(closed) == (0 if other is job else 2)
 
 
 def test_another_host_is_reached_at_the_real_port_and_this_one_is_not(run_as_job):

@@ -54,7 +54,7 @@ def test_the_next_job_on_that_server_may_not_bind_the_gang_s_port() -> None:
     site.run(WHOLE_SERVER, 0)
     [launch] = presence.desired(site.state, 0).launches
     of_gangs = [port for port in ports_of_others(launch) if port - 9000 in range(300, 428)]
-    assert len(ports_of_others(launch)) == 1 + 2 * len(SEATS)
+    assert len(ports_of_others(launch)) == 1 + 4 * len(SEATS)
     assert of_gangs == [meeting_place(site, 1)[1]]
 
 

@@ -1,7 +1,7 @@
 """How jobs that share a server are kept from taking each other's `MASTER_PORT`.
 
 A BPF program on each task's cgroup refuses to let it bind the ports of the other slots and seats,
-those of their steps, and those of jobs that began on this server and live on elsewhere.
+those of their steps, their `usual_ports`, and those of jobs that began here and live on elsewhere.
 
 Many scripts name 29500, PyTorch's default, or a port just above it. So the guarded ports lie
 further up, as do those of an agent that has accounts and no BPF. They are for jobs of one server,
@@ -19,6 +19,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.agent.executor.bpf import QUESTION, READ, SKIP_UNLESS_EQUAL, answer, attach, instruction
+from hocket.agent.executor.usual_ports import OFFSETS
 from hocket.agent.timeouts import CLEAR_PORT_S
 from hocket.model.messages import GANG_PORT_OFFSETS, Launch
 from hocket.model.resources import SEATS
@@ -57,7 +58,8 @@ def ports_of_others(launch: Launch) -> list[int]:
     """A gang may come to a CPU job's server at any time, so that is kept from all gangs' ports."""
     first = _first_port(launch)
     places = [each for each in (*range(launch.size.slots), *SEATS) if each not in launch.places]
-    offsets = [place + above for place in places for above in (GUARDED_OFFSET, PORT_OFFSET)]
+    kinds = GUARDED_OFFSET, PORT_OFFSET, *OFFSETS.values()
+    offsets = [place + above for place in places for above in kinds]
     offsets += () if launch.slots else GANG_PORT_OFFSETS
     return sorted({*(first + each for each in offsets), *launch.taken_ports} - {launch.gang_port})
 

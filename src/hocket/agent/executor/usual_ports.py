@@ -24,7 +24,7 @@ from hocket.model.messages import Launch
 from hocket.model.other_jobs import may_meet_other_jobs
 
 # Above the port that the scheduler names. They lie beyond all other ports of slots and seats.
-_OFFSETS = {29500: 1400, 29400: 1600}
+OFFSETS = {29500: 1400, 29400: 1600}
 
 _ADDRESS_PROGRAM = 18
 _BIND, _CONNECT, _GET_PEER_NAME, _GET_SOCK_NAME = (8, 9), (10, 11), (29, 30), (31, 32)  # v4, v6
@@ -52,7 +52,7 @@ def own_ports(launch: Launch) -> dict[int, int]:
     has_the_server = launch.slots and len(launch.slots) == launch.size.slots
     if len(launch.peers) > 1 or has_the_server or may_meet_other_jobs(launch.spec):
         return {}
-    ports = {usual: launch.peers[0].port + offset for usual, offset in _OFFSETS.items()}
+    ports = {usual: launch.peers[0].port + offset for usual, offset in OFFSETS.items()}
     return {usual: own for usual, own in ports.items() if own < 1 << 16}
 
 
