@@ -4,6 +4,8 @@ The last eighth of a server's memory was promised twice: to trainings that name 
 training started, by taking what CPU jobs used off its limit. So the same training lived or died by its neighbours, and two trainings that started
 together still killed the CPU job.
 
+The default has since changed: [a training that names no memory leaves the margin](bugs/cpu-job-died-within-its-limit.md).
+
 ## Who gives way
 
 | option | outcome |

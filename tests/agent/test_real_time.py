@@ -4,6 +4,7 @@ import os
 import resource
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -12,7 +13,6 @@ from hocket.site.config import Site
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
 from tests.agent.shared_server import shared_server
-from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 REAL_TIME = ["chrt", "--rr", "1"]
@@ -27,7 +27,7 @@ def server(site: Site) -> Iterator[AgentProcess]:
 
 
 @pytest.mark.parametrize("how", ["inherited", "as root"])
-def test_a_real_time_job_runs_and_its_shim_is_not_kept_to_its_cores(
+def test_a_real_time_job_runs_and_cannot_starve_its_shim(
     server: AgentProcess, scheduler: Scheduler, how: str
 ) -> None:
     as_root = how == "as root"
@@ -37,7 +37,12 @@ def test_a_real_time_job_runs_and_its_shim_is_not_kept_to_its_cores(
     scheduler.desire(launch("1", script))
     shim, job = map(int, eventually(lambda: scheduler.log("1")).split())
     assert os.sched_getscheduler(job) == os.SCHED_RR
-    assert os.sched_getaffinity(shim) == os.sched_getaffinity(0)
+    assert os.sched_getparam(job).sched_priority == 1
+    if as_root:
+        assert os.sched_getaffinity(shim) == os.sched_getaffinity(0)
+    else:
+        allowed = Path(f"/proc/{job}/limits").read_text().split("realtime priority")[1].split()[1]
+        assert os.sched_getparam(shim).sched_priority > max(1, int(allowed))
 
 
 def test_a_limit_that_allows_real_time_counts_too(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -47,7 +52,6 @@ def test_a_limit_that_allows_real_time_counts_too(monkeypatch: pytest.MonkeyPatc
         assert inherits_real_time() == bool(most)
 
 
-@known_bug("there it could be starved")
 def test_a_real_time_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
     server: AgentProcess, scheduler: Scheduler
 ) -> None:
@@ -57,5 +61,4 @@ def test_a_real_time_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
     shim, job = map(int, eventually(lambda: scheduler.log("1")).split())
     if (cores := os.sched_getaffinity(job)) == os.sched_getaffinity(0):
         pytest.skip("the job is not kept to some of the cores")
-    with the_bug():
-        assert os.sched_getaffinity(shim) == cores
+    assert os.sched_getaffinity(shim) == cores

@@ -4,10 +4,11 @@ The planner counts only slots. So a job that asks for more than its accelerators
 many slots as cover what it asks, and no server can be oversubscribed, wherever its jobs are put.
 
 A *CPU job* has no accelerators, and so no slots. It gets cores and memory that no other job holds.
-A training holds what it asks for. If it names no amount, it may use its whole share, but holds only
-seven eighths. The last eighth of a server is its *margin*. A training comes first there, but ends
-no CPU job to have it, whatever it asks for. So CPU jobs that cannot run again keep to the margin.
-One that asks for more cores than that has the margin to itself, and borrows the rest.
+A training holds what it asks for. If it names no amount, it holds seven eighths of its share, and
+may use all of its cores. It may use the rest of its memory only if the machine has that to spare.
+The last eighth of a server is its *margin*. A training comes first there, but ends no CPU job to
+have it, whatever it asks for. So CPU jobs that cannot run again keep to the margin. One that asks
+for more cores than that has the margin to itself, and borrows the rest.
 """
 
 import math

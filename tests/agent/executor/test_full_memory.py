@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.model.resources import ServerSize
-from tests.agent.executor.test_limits import cpu_job, need, training
+from tests.agent.executor.test_limits import cpu_job, hog, need, training
 from tests.agent.rig import has_cgroups
 from tests.agent.shared_server import devices_option, shared_server
 from tests.waiting import eventually
@@ -62,12 +62,27 @@ def assert_unharmed(scheduler, holders):
 
 @pytest.mark.parametrize("borrows", [False, True])
 @pytest.mark.parametrize("kind", TAKES)
-def test_a_training_fills_its_share_and_the_cpu_job_gives_way(machine, scheduler, kind, borrows):
+def test_a_training_that_asks_for_all_fills_it_and_the_cpu_job_gives_way(
+    machine, scheduler, kind, borrows
+):
     loader = replace(cpu_job("1", TAKES[kind], memory_gib=3 / 8, size=SIZE), borrows=borrows)
     scheduler.desire(loader)
     eventually(lambda: scheduler.log("1"))
-    scheduler.desire(loader, training("2", HOLDS.format(3000, 1), size=SIZE))
+    scheduler.desire(loader, training("2", HOLDS.format(3000, 1), size=SIZE, memory_gib=3))
     assert_unharmed(scheduler, holders=1)
+
+
+@pytest.mark.parametrize("kind", TAKES)
+@pytest.mark.parametrize(("training_mib", "fits"), [(2600, True), (3000, False)])
+def test_a_cpu_job_outlives_a_training_that_names_no_memory(
+    machine, scheduler, kind, training_mib, fits
+):
+    scheduler.desire(loader := cpu_job("1", TAKES[kind], memory_gib=3 / 8, size=SIZE))
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(loader, training("2", f"exec {hog(training_mib)}", size=SIZE))
+    end = scheduler.exit_of("2")
+    assert end.is_success if fits else 3 * 7 / 8 <= end.out_of_memory_gib < 3
+    assert not scheduler.task("1").exit
 
 
 def test_nor_does_it_die_if_both_grow_at_once(machine, scheduler):
@@ -77,7 +92,9 @@ def test_nor_does_it_die_if_both_grow_at_once(machine, scheduler):
     scheduler.desire(loader)
     eventually(lambda: scheduler.log("1"))
     grows = f"{HOLDS.format(2800, 600)} & until [ -e {go} ]; do sleep 0.01; done; sleep 0.1"
-    scheduler.desire(loader, training("2", f"{grows}; {HOLDS.format(230, 2)}", size=SIZE))
+    scheduler.desire(
+        loader, training("2", f"{grows}; {HOLDS.format(230, 2)}", size=SIZE, memory_gib=3)
+    )
     eventually(lambda: scheduler.log("2"))
     go.touch()
     assert_unharmed(scheduler, holders=2)

@@ -182,7 +182,7 @@ def test_jobs_that_fill_a_server_get_what_they_asked_and_together_no_more_than_i
         got = limits.of(launch(slots=tuple(free[:needs]), size=size, **asks))
         assert len(got["cores"]) == (asks.get("cores") or len(got["cores"]))
         assert asks.get("cores") or len(got["cores"]) >= cores // slots * needs
-        assert got["memory_gib"] == (asks.get("memory_gib") or memory_gib * needs / slots)
+        assert got["memory_gib"] == (asks.get("memory_gib") or memory_gib * needs / slots * (7 / 8))
         free, taken, given_gib = free[needs:], taken + got["cores"], given_gib + got["memory_gib"]
     assert len(taken) == len(set(taken)) and given_gib <= memory_gib + 1e-3
 
@@ -241,9 +241,7 @@ def training(number, script, **changes):
     return job(number, script, slots=(0, 1), process_per="server", **changes)
 
 
-@pytest.mark.parametrize(
-    ("restarts", "own_gib", "named_gib"), [(1, 0.4, None), (0, 1 / 16, None), (0, 1 / 16, 0.5)]
-)
+@pytest.mark.parametrize(("restarts", "own_gib", "named_gib"), [(1, 0.4, 0.5), (0, 1 / 16, 0.5)])
 def test_a_cpu_job_gives_up_its_shared_memory_before_a_training_lacks_it(
     alone, scheduler, restarts, own_gib, named_gib
 ):
@@ -279,12 +277,39 @@ def test_a_cgroup_around_the_tasks_bounds_the_machine_s_memory(tmp_path, monkeyp
     (jobs := tmp_path / "slice/jobs").mkdir(parents=True)
     for folder, most in (jobs, "max"), (jobs.parent, 3 << 30):
         (folder / "memory.max").write_text(f"{most}\n")
-        (folder / "memory.current").write_text(f"{1 << 30}\n")
-    assert Cgroup(jobs / "hocket-task").memory_around_gib() == 2
+    assert Cgroup(jobs / "hocket-task").memory_around_gib() == 3
 
 
+@given(st.floats(8, 4000), st.floats(0.5, 1.5), st.sampled_from([1, 2, 4, 8]))
+def test_trainings_that_name_no_memory_leave_the_margin_and_no_more(real_gib, declared, slots):
+    size, limits = ServerSize(8, 64, real_gib * declared), Limits(range(64), real_gib, {})
+    own_gib = limits.of(launch(slots=tuple(range(slots)), size=size))["memory_gib"]
+    offered_gib = min(size.memory_gib, real_gib)
+    assert own_gib * 8 / slots == pytest.approx(min(offered_gib, real_gib - offered_gib / 8))
+
+
+def test_a_job_s_processes_are_limited_by_its_part_of_the_machine():
+    limits, size = Limits(range(64), 1000, {}, threads=4_000_000), ServerSize(8, 64, 1000)
+    assert limits.of(launch(slots=(0, 1), size=size))["threads"] == 500_000
+    assert limits.of(cpu_job("1", "true", memory_gib=0.1, size=size))["threads"] == 8192
+
+
+def test_that_limit_is_on_its_cgroup(server, scheduler):
+    scheduler.desire(job("1", "echo $$; exec sleep 600"))
+    pid = int(eventually(lambda: scheduler.log("1")))
+    [cgroup] = server.job_cgroups()
+    holder = cgroup.twins().get("pids", cgroup)
+    if holder is cgroup and "pids" not in cgroup.parent.read("cgroup.controllers"):
+        pytest.skip("it needs the pids controller")
+    assert pid in holder.pids()
+    assert int(holder.read("pids.max")) == 8192
+
+
+@pytest.mark.parametrize("alone", [8], indirect=True)
 @pytest.mark.parametrize("slots", [[(0, 1)], [(0,), (1,)]])
-def test_a_training_s_limit_is_its_whole_share_beside_a_cpu_job(alone, scheduler, slots):
+def test_with_memory_to_spare_a_training_s_limit_is_its_whole_share_beside_a_cpu_job(
+    alone, scheduler, slots
+):
     need(scheduler, "memory")
     scheduler.desire(*(launches := [cpu_job("1", LOADS, memory_gib=1 / 16)]))
     eventually(lambda: scheduler.log("1"))
@@ -309,7 +334,7 @@ def test_a_training_whose_limit_0_4_lowered_gets_its_whole_share(alone, schedule
 
 def test_a_training_that_uses_the_margin_keeps_it_and_the_cpu_job_is_handed_back(alone, scheduler):
     need(scheduler, "memory")
-    scheduler.desire(trains := training("2", FILLS))
+    scheduler.desire(trains := training("2", FILLS, memory_gib=0.5))
     eventually(lambda: scheduler.log("2"))
     scheduler.desire(trains, cpu_job("1", LOADS, memory_gib=1 / 16))
     assert ((end := scheduler.exit_of("1")).cause, end.crowded) == ("unstarted", True)

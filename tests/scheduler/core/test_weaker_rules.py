@@ -7,6 +7,8 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.leaving import is_sure_to_save
 from tests.known_bugs import known_bug, the_bug
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.test_cpu_jobs import CLUSTER
 from tests.scheduler.core.test_stops import FAILED, stopped
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 
@@ -22,10 +24,11 @@ def test_a_stop_with_no_evidence_bars_its_recipe_even_if_a_server_died(site):
         assert not is_sure_to_save(site.state.ledger, record)
 
 
-@known_bug("no training's limit is lowered for it, and it may not run twice")
-def test_a_cpu_job_that_keeps_to_its_memory_outlives_a_training_that_fills_its_own(site):
-    training = site.run(JobSpec(("train",), 8), 0)
+@known_bug("a training gets the memory that it names, and the CPU job may not run twice")
+def test_a_cpu_job_that_keeps_to_its_memory_outlives_a_training_that_asks_for_it():
+    site = Driver(CLUSTER)
     site.place(cpu_job := site.submit(JobSpec(("load",), 0)), 0, slots=())
+    training = site.run(JobSpec(("train",), 8, memory_gib=1024.0), 0)
     killed = TaskStatus(cpu_job, 1, Exit("exited", 137, out_of_memory_gib=0.0))
     status = Status("boot", "", "host0", 9000, (TaskStatus(training, 1), killed))
     site.do(commands.Reported(0, 0, status))

@@ -3,13 +3,13 @@
 They follow from the task's slots alone. So no two trainings' limits overlap, and a new agent needs
 to know nothing of what an earlier one gave out. A CPU job has no slots, and gets `spare_cores`. On
 a server with accelerators it *gives way*: it runs only on a core that no training wants just then,
-and is the first that the kernel kills if the whole machine lacks memory. So a training's memory
-limit is its whole share from start to end, whatever runs beside it.
+and is the first that the kernel kills if the whole machine lacks memory. A training that names no
+memory leaves room for the margin, so that is rare. Its limit never depends on what runs beside it.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
-A real-time thread could, and that controller may refuse one. So where jobs may have such threads,
-shims run on any core.
+A real-time thread could, and that controller may refuse one. So where jobs may have such threads, a
+shim has a higher real-time priority instead. Beside jobs of root's, shims run on any core.
 """
 
 import itertools
@@ -18,6 +18,7 @@ import math
 import os
 import resource
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,10 +31,13 @@ from hocket.agent.shim.orders import TaskLimits
 from hocket.model import hostlist, words
 from hocket.model.errors import HocketError
 from hocket.model.messages import Launch
-from hocket.model.resources import Limit
+from hocket.model.resources import Limit, ServerSize
 
 JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shims
 GIB = 1 << 30
+_JOBS_SHARE_OF_THREADS = 0.5  # of the machine's; what small jobs get beyond their part is extra
+_LEAST_THREADS = 8192  # of one task
+_HIGHEST_PRIORITY = 99
 _ROUNDING_GIB = 1 / 64  # the scheduler counts each job in whole MiB
 
 log = logging.getLogger(__name__)
@@ -51,7 +55,9 @@ class Limits:
     memory_gib: float
     unenforced: dict[Limit, str]  # with the reason
     holds_shims: bool = False
-    around_gib: Callable[[], float] = float  # what any cgroup around the tasks has left
+    around_gib: Callable[[], float] = lambda: math.inf  # the limit of any cgroup around the tasks
+    shim_priority: int = 0  # real-time, if it holds shims by that
+    threads: int = 0  # that the machine can have; 0: they cannot be limited
 
     def of(self, launch: Launch) -> TaskLimits:
         spec, size = launch.spec, launch.size.capped(len(self.cores), self.memory_gib)
@@ -67,14 +73,23 @@ class Limits:
             cores = _cores_of(self.cores, launch.slots, size.slots)
             limits["cores"] = sorted(cores[: size.cores_of(spec, len(launch.slots))])
             limits["holds_shim"] = self.holds_shims
+            if self.shim_priority:
+                own = [os.sched_getscheduler(0), os.sched_getparam(0).sched_priority]
+                limits["shim_priority"], limits["scheduling"] = self.shim_priority, own
             held = size.held(spec.cores or 0, 0.0, len(launch.slots)).cores
             limits["lent_cores"] = cores[held : len(limits["cores"])]
+        memory_gib = size.memory_of(spec, len(launch.slots))
+        if self.threads:
+            share = _JOBS_SHARE_OF_THREADS * memory_gib / self.memory_gib
+            limits["threads"] = max(_LEAST_THREADS, int(share * self.threads))
         if "memory" not in self.unenforced:
-            limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
+            real_gib = min(self.memory_gib, self.around_gib() * JOBS_SHARE_OF_MEMORY)
+            if launch.slots and memory_gib and not spec.memory_gib:
+                memory_gib *= _part_beside_the_margin(size, real_gib)
+            limits["memory_gib"] = memory_gib
             if launch.is_beside_trainings:
                 amount = size.held(spec.cores or 0, spec.memory_gib or 0.0, 0)
                 limits["in_margin"] = not launch.borrows and size.fits_margin(amount)
-                real_gib = min(self.memory_gib, self.around_gib() * JOBS_SHARE_OF_MEMORY)
                 limits["server_memory_gib"] = max(size.memory_gib, real_gib * limits["in_margin"])
         return limits
 
@@ -89,6 +104,11 @@ class Limits:
             if new != old and cgroup.folder.exists():
                 with suppress(OSError) if old else nullcontext():  # it may be ending
                     _limit_cores(cgroup, new)
+
+
+def _part_beside_the_margin(size: ServerSize, real_gib: float) -> float:
+    """Of its share. It is what a training holds, or more if the machine has more than it offers."""
+    return min(1.0, 7 / 8 + max(0.0, real_gib / size.memory_gib - 1))
 
 
 def find_limits(trial: Cgroup, jobs_are_root: bool) -> Limits:
@@ -108,9 +128,13 @@ def find_limits(trial: Cgroup, jobs_are_root: bool) -> Limits:
             attempt()
         except OSError as error:
             unenforced[limit] = str(error)
-    holds_shims = "cores" not in unenforced and _can_hold_shims(trial, jobs_are_root)
+    holds_shims, priority = (
+        (False, 0) if "cores" in unenforced else _how_to_hold_shims(trial, jobs_are_root)
+    )
+    threads = _threads_of_the_machine(trial)
     trial.remove()
-    return Limits(cores, memory_gib, unenforced, holds_shims, trial.memory_around_gib)
+    around_gib = trial.memory_around_gib
+    return Limits(cores, memory_gib, unenforced, holds_shims, around_gib, priority, threads)
 
 
 def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
@@ -123,6 +147,8 @@ def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
         _make_idle(_holder_of("cpu", cgroup))
     if "memory_gib" in limits:
         _limit_memory(cgroup, limits["memory_gib"])
+    if "threads" in limits:
+        _holder_of("pids", cgroup).write("pids.max", str(limits["threads"]))
     if "hidden" in limits:
         deny(cgroup.folder, limits["hidden"])
     if limits.get("closed_ports"):
@@ -178,16 +204,38 @@ def inherits_real_time() -> bool:
     return is_real_time or resource.getrlimit(resource.RLIMIT_RTPRIO)[1] != 0
 
 
-def _can_hold_shims(trial: Cgroup, jobs_are_root: bool) -> bool:
-    if jobs_are_root or inherits_real_time():
-        log.warning("Shims are not kept to their jobs' cores: jobs may have a real-time priority.")
-        return False
+def _how_to_hold_shims(trial: Cgroup, jobs_are_root: bool) -> tuple[bool, int]:
+    """Whether by the cpu controller, or else by which real-time priority."""
     try:
+        if jobs_are_root:
+            raise OSError("jobs run as root, and may take any priority")
+        if inherits_real_time():
+            return False, _priority_above_jobs()
         _holder_of("cpu", trial)
     except OSError as error:
         log.warning("Shims are not kept to their jobs' cores: %s.", error)
-        return False
-    return True
+        return False, 0
+    return True, 0
+
+
+def _priority_above_jobs() -> int:
+    """Raises `OSError` if a shim could not take it."""
+    allowed = resource.getrlimit(resource.RLIMIT_RTPRIO)[1]
+    allowed = _HIGHEST_PRIORITY if allowed == resource.RLIM_INFINITY else allowed
+    priority = min(max(allowed, os.sched_getparam(0).sched_priority) + 1, _HIGHEST_PRIORITY)
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(os.sched_setscheduler, 0, os.SCHED_RR, os.sched_param(priority)).result()
+    return priority
+
+
+def _threads_of_the_machine(trial: Cgroup) -> int:
+    """0 if a job's cannot be limited."""
+    try:
+        _holder_of("pids", trial).write("pids.max", str(_LEAST_THREADS))
+    except OSError as error:
+        log.warning("Jobs may have any number of processes: %s.", error)
+        return 0
+    return min(int(Path("/proc/sys/kernel", it).read_text()) for it in ("pid_max", "threads-max"))
 
 
 def _cores_of(cores: Sequence[int], slots: Sequence[int], all_slots: int) -> list[int]:

@@ -17,7 +17,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
-_TWINNED = ("memory", "cpuset", "cpu")
+_TWINNED = ("memory", "cpuset", "cpu", "pids")
 _LAST_REQUEST_BYTES = 8 * os.sysconf("SC_PAGE_SIZE")  # the kernel kills for no larger one
 
 
@@ -90,14 +90,13 @@ class Cgroup:
         return math.inf
 
     def memory_around_gib(self) -> float:
-        """The least that any cgroup above it has left."""
-        twin, left = self.twins().get("memory"), [math.inf]
-        names = ("limit_in_bytes", "usage_in_bytes") if twin else ("max", "current")
+        """The least limit of any cgroup above it."""
+        twin, limits = self.twins().get("memory"), [math.inf]
+        name = "memory.limit_in_bytes" if twin else "memory.max"
         for folder in (twin or self).folder.parents:
             with suppress(OSError, ValueError):
-                most, used = (int((folder / f"memory.{name}").read_text()) for name in names)
-                left.append((most - used) / (1 << 30))
-        return min(left)
+                limits.append(int((folder / name).read_text()) / (1 << 30))
+        return min(limits)
 
     def reached_memory_limit_gib(self) -> float:
         """0 if it has reached none."""

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import resource
 from contextlib import suppress
 
 from hocket.agent.shim.as_the_job import serve_account
@@ -19,8 +20,10 @@ _libc = ctypes.CDLL(None, use_errno=True)
 def isolate(orders: Orders, tag: int) -> None:
     """Call it before any thread is made, since each has its own keyring, namespaces and cores."""
     os.chdir("/")
-    if orders["limits"].get("holds_shim"):
-        with suppress(OSError):  # those cores have gone, and the job's start will say so
+    with suppress(OSError):  # those cores have gone, and the job's start will say so
+        if priority := orders["limits"].get("shim_priority"):
+            _outrank_the_job(priority)
+        if priority or orders["limits"].get("holds_shim"):
             os.sched_setaffinity(0, orders["limits"]["cores"])
     if not orders["cgroup"]:
         seal(tag, runs_as_root=not (orders["account"] or os.geteuid()))
@@ -30,6 +33,15 @@ def isolate(orders: Orders, tag: int) -> None:
     if orders["private_shm"]:
         mount_privately(TMPFS)
         own_ipc()
+
+
+def _outrank_the_job(priority: int) -> None:
+    os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(priority))
+    soft, hard = (
+        priority - 1 if it == resource.RLIM_INFINITY else min(it, priority - 1)
+        for it in resource.getrlimit(resource.RLIMIT_RTPRIO)
+    )
+    resource.setrlimit(resource.RLIMIT_RTPRIO, (soft, hard))
 
 
 def _join_new_keyring() -> None:

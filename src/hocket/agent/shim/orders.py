@@ -24,6 +24,9 @@ class TaskLimits(TypedDict, total=False):
 
     cores: list[int]
     holds_shim: bool  # its shim runs on those cores too, and the job cannot starve it there
+    shim_priority: int  # or else its shim runs on them at this real-time priority, above the job's
+    scheduling: list[int]  # then the job's own policy and priority
+    threads: int  # each process is one at least
     lent_cores: list[int]  # of those, the ones that it does not hold
     spare_cores: int  # in place of `cores`: how many a CPU job gets
     gives_way: bool  # to trainings, for time on a core and for memory
