@@ -222,6 +222,7 @@ class Waiting(Struct, frozen=True, tag=True):
         "cores",  # it has no accelerators, and other such jobs hold the cores or memory
         "margin",  # likewise, but it would start if it could run again; see `resources`
         "trainings",  # likewise, but trainings leave too little on the servers that it may use
+        "set aside",  # the planner has raised on it twice; see `scheduler.planning.set_aside`
     ]
     behind: str | None = None
     loss: float | None = None
@@ -249,6 +250,7 @@ class Running(Struct, frozen=True, tag=True):
     spines_known: bool = False
     traffic: str = ""  # who sends to whom, as `description.describe` says it
     traffic_source: Source = "guess"
+    set_aside: bool = False  # the planner has raised on it, so its traffic is ignored
 
 
 Explanation = Waiting | Running

@@ -306,7 +306,11 @@ class Planner(ABC):
         return replace(why, too_small=len(request.too_small), closed=len(request.closed))
 
     def _placed(self, name: str) -> Job | None:
-        return self.running.get(name) or self.lender.borrowers.running.get(name)
+        """A job whose traffic is planned for."""
+        is_whole = name not in self.lender.last_tasks
+        return (
+            self.running.get(name) or self.lender.borrowers.running.get(name) if is_whole else None
+        )
 
     def _lend(self, now_s: float) -> list[Job]:
         """Once no owner can start."""

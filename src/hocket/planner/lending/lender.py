@@ -39,6 +39,7 @@ class Lender:
         self.lent_elsewhere: Mapping[str, int] = {}  # likewise, what it has in other pools
         self._graces_s = Counter[float]()  # of those that run or wait
         self._grace_s: dict[str, float] = {}  # by job
+        self.last_tasks: set[str] = set()  # of these only some are left, which are only slots
         self._now_s = -math.inf
 
     def __contains__(self, name: str) -> bool:
@@ -52,7 +53,9 @@ class Lender:
     def follow(self, view: JobView, leads: bool) -> None:
         """A planner that leads goes by its own plans."""
         name, request, placed = view.job, view.request, view.placed
+        self.last_tasks.discard(name)
         if request and placed and placed.still_on:
+            self.last_tasks.add(name)
             request = request.at_size(len(placed.still_on) * self._slots.width)
             placed = replace(placed, placement=replace(placed.placement, servers=placed.still_on))
         if (job := self.borrowers.running.get(name)) and not (placed and job.is_at(placed, leads)):

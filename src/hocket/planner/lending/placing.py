@@ -194,7 +194,8 @@ class PlacingLender(Lender):
 
     def _adopt(self, job: Job) -> None:
         super()._adopt(job)
-        self._tracker.adopted(job, self._now_s)
+        if job.request.name not in self.last_tasks:
+            self._tracker.adopted(job, self._now_s)
 
     def _run(self, job: Job) -> None:
         super()._run(job)

@@ -15,6 +15,7 @@ TOO_SMALL_TO_TELL = 0.0005
 LINKS_NAMED = 4
 STOPS_TOLD = 3
 
+_SET_ASIDE = "the planner has failed on it. An operator finds the error in the leader's log."
 _SOURCES: dict[Source, str] = {
     "measured": "as measured while it runs",
     "remembered": "as remembered from earlier jobs of its recipe",
@@ -144,6 +145,8 @@ def _queued(
         yield f"Job {job.job} waits for borrowers to be evicted: {leaving}."
     elif job.backoff_s:
         yield _backoff(job, cluster.last_end)
+    elif isinstance(explanation, Waiting) and explanation.reason == "set aside":
+        yield f"Job {job.job} is set aside for up to an hour, because {_SET_ASIDE}"
     elif job.borrow and isinstance(explanation, Waiting) and not job.awaits_reservation:
         yield f"Job {job.job} waits {_for_a_loan(job, explanation, cluster)}"
     elif not job.keeps or (isinstance(explanation, Waiting) and explanation.reason == "quota"):
@@ -375,6 +378,8 @@ def _network(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield "Some of its tasks have ended, so Hocket no longer plans for its bursts."
     elif not isinstance(why.explanation, Running):
         yield "The planner did not answer in time, so ask again for whom it shares links with."
+    elif why.explanation.set_aside:
+        yield f"It runs free, and its traffic is ignored, because {_SET_ASIDE}"
     else:
         yield _knowledge(why.job, why.explanation)
         yield _company(why, why.explanation)

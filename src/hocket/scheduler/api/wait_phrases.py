@@ -26,6 +26,7 @@ _PHRASES = {
     "cores": "for cores or memory",
     "margin": "for cores or memory",
     "trainings": "for cores or memory that trainings hold",
+    "set aside": "since the planner has failed on it",
 }
 
 

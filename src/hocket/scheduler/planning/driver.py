@@ -52,6 +52,7 @@ from hocket.scheduler.planning.columns import in_columns
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
+from hocket.scheduler.planning.set_aside import SetAside
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
@@ -99,6 +100,7 @@ class Planning:
         self._feed = Feed(State())
         self._tick_s = -math.inf  # when it is to decide even with no news
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
+        self._aside = SetAside()
         self.plainly = False
         self.is_briefing = False
         self._is_loading, self._has_compiled = True, False
@@ -143,13 +145,19 @@ class Planning:
             except PlannerFailed as failure:
                 logger.error("Starting a new planner, because %s.", failure)
                 self._briefed, self._is_loading, self._awaited_s = None, True, math.inf
-                self._failed_s.append(timeouts.now_s())
+                jobs, now_s = self._log_follower.state.jobs, timeouts.now_s()
+                if failure.job and self._aside.add(failure.job, jobs, now_s):
+                    logger.error("Setting job %s aside. Please report this bug.", failure.job)
+                else:
+                    self._failed_s.append(now_s)
                 await asyncio.sleep(PLANNER_TICK_S)
 
     async def _serve(self) -> None:
         await self._play(Round())
         while True:
             plainly = self._keeps_failing() or self._loads_slowly()
+            if self._aside.expire(timeouts.now_s()):
+                self._briefed = None
             if self._is_briefed() and self.plainly == plainly:
                 await (self._plan() if self._is_current() else self._follow())
                 continue
@@ -194,7 +202,7 @@ class Planning:
     def _keeps_failing(self) -> bool:
         """Whether to fall back on best-fit.
 
-        Some job may crash the planner each time, and that must not stop the whole cluster.
+        Something may crash the planner each time, and that must not stop the whole cluster.
         """
         return self._failed_s[0] > timeouts.now_s() - BEST_FIT_S
 
@@ -216,7 +224,7 @@ class Planning:
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
         elif plainly:
             logger.warning("Placing jobs by best-fit until the planner has loaded or compiled.")
-        round_ = Round(cluster=state.ledger.cluster, plainly=self.plainly)
+        round_ = Round(cluster=state.ledger.cluster, plainly=self.plainly, aside=self._aside.jobs)
         while (round_.cluster or round_.facts) and self._is_briefed():
             playing = asyncio.create_task(self._play(round_))
             try:

@@ -21,6 +21,7 @@ from hocket.model.frames import frame
 from hocket.model.planning import (
     AND,
     WHOLE_QUEUE,
+    Explanation,
     JobView,
     Policy,
     Reasons,
@@ -32,6 +33,7 @@ from hocket.planner.code_cache import CodeCache
 from hocket.planner.sets.planner import WithSets
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.memory import tune_memory
+from hocket.scheduler.planning import set_aside
 from hocket.scheduler.planning.columns import interned_requests
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for
@@ -42,6 +44,7 @@ class PlannerHost:
     def __init__(self, policy: Policy) -> None:
         self._policy: Policy = policy
         self._planner = self._new_planner(Cluster.regular(1, 1), stands_in=True)
+        self._aside: dict[str, set_aside.Treatment] = {}
 
     def _new_planner(self, cluster: Cluster, stands_in: bool) -> WithSets:
         return WithSets(planner_for(self._policy, cluster, stands_in), cluster)
@@ -49,10 +52,12 @@ class PlannerHost:
     def play(self, round_: Round) -> PlannerReply:
         if round_.cluster:
             self._planner = self._new_planner(_as_steered(round_.cluster), round_.plainly)
+            self._aside = round_.aside
         planner = self._planner
-        views = (fact for fact in round_.facts if isinstance(fact, JobView))
+        facts = list(set_aside.as_told(round_.facts, self._aside)) if self._aside else round_.facts
+        views = (fact for fact in facts if isinstance(fact, JobView))
         requests = interned_requests(view.request for view in views if view.request)
-        for fact in round_.facts:
+        for fact in facts:
             if isinstance(fact, JobView) and fact.request:
                 planner.tell(replace(fact, request=next(requests)))
             elif isinstance(fact, RunningJobs):
@@ -68,14 +73,17 @@ class PlannerHost:
             return PlannerReply(decisions, planner.busy, planner.forecast(round_.backlogs))
         if round_.explain and round_.explain.endswith(AND):
             return PlannerReply(decisions, planner.busy, self._reasons(round_.explain.split(AND)))
-        explanation = planner.explain(round_.explain) if round_.explain else None
+        explanation = self._explain(round_.explain) if round_.explain else None
         return PlannerReply(decisions, planner.busy, explanation)
+
+    def _explain(self, job: str) -> Explanation | None:
+        return set_aside.as_explained(job, self._planner.explain(job), self._aside)
 
     def _reasons(self, jobs: list[str]) -> Reasons:
         """Of as many as there is time for, since no job starts meanwhile."""
         until_s = time.thread_time() + REASONS_S
         asked = takewhile(lambda _: time.thread_time() < until_s, filter(None, jobs))
-        found = ((job, self._planner.explain(job)) for job in asked)
+        found = ((job, self._explain(job)) for job in asked)
         return Reasons({job: why for job, why in found if isinstance(why, Waiting)})
 
 
@@ -109,7 +117,13 @@ def serve(policy: Policy, rounds: int, requests: BinaryIO, replies: BinaryIO) ->
         loaded.set()
     while header := requests.read(4):
         round_ = msgpack.decode(os.pread(rounds, int.from_bytes(header), 0), type=Round)
-        reply = replace(host.play(round_), has_compiled=CodeCache.has_missed)
+        try:
+            reply = replace(host.play(round_), has_compiled=CodeCache.has_missed)
+        except Exception as error:
+            if not (job := set_aside.culprit(error)):
+                raise
+            traceback.print_exc()
+            reply = PlannerReply([], False, raised_on=job)
         replies.write(frame(replace(reply, is_loading=not loaded.is_set())))
         replies.flush()
 

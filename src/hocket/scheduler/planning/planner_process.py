@@ -12,6 +12,7 @@ from msgspec import Struct, msgpack
 
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Decision, Fact, PlannerAnswer, Policy
+from hocket.scheduler.planning.set_aside import Treatment
 from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S
 from hocket.site import linux
 
@@ -27,6 +28,7 @@ class Round(Struct, frozen=True):
     plainly: bool = False  # with `cluster`: plan by best-fit, whatever the policy
     follows: bool = False  # the leader's planner answers these facts; see `Planner.stand_by`
     backlogs: dict[str, int] = {}  # with `WHOLE_QUEUE`: see `Planner.forecast`
+    aside: dict[str, Treatment] = {}  # with `cluster`
 
 
 class PlannerReply(Struct, frozen=True):
@@ -35,10 +37,13 @@ class PlannerReply(Struct, frozen=True):
     explanation: PlannerAnswer = None
     is_loading: bool = False  # so it can plan only `plainly`
     has_compiled: bool = False  # some code was in no cache, so loading may take a minute
+    raised_on: str = ""  # a job; the process is then ended
 
 
 class PlannerFailed(Exception):
-    pass
+    def __init__(self, why: str, job: str = "") -> None:
+        super().__init__(why)
+        self.job = job
 
 
 class PlannerProcess:
@@ -82,6 +87,9 @@ class PlannerProcess:
             raise PlannerFailed(
                 "it hung" if isinstance(error, TimeoutError) else "it died"
             ) from error
+        if job := outcome.raised_on:
+            await self.close()
+            raise PlannerFailed(f"it raised on job {job}", job)
         self._has_answered = True
         return outcome
 
