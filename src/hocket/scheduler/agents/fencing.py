@@ -56,7 +56,10 @@ class Fencing:
         write: Callable[[Command], Awaitable[Result]],
         tasks: asyncio.TaskGroup,
         may_be_heard: Callable[[int], Awaitable[bool]] | None = None,
+        hidden_for_s: Callable[[int], float] = lambda _: 0.0,
     ) -> None:
+        """`hidden_for_s` says how long a server's relays may keep it silent."""
+        self._hidden_for_s = hidden_for_s
         self._power = power
         self._peers = peers
         self._silences = silences
@@ -88,9 +91,9 @@ class Fencing:
         if power is None:
             return ""
         if _ground(survey := self._survey(state, power), number):
-            return (
-                server.power_failure or f"to be switched off after {power.silent_s:g} s of silence"
-            )
+            if (wait_s := self._wait_s(power, number)) == math.inf:
+                return "not switched off, because its relay runs another release"
+            return server.power_failure or f"to be switched off after {wait_s:g} s of silence"
         why = power_orders.obstacle(state, number, survey)
         return "; ".join(filter(None, [f"not switched off, because {why}", server.power_failure]))
 
@@ -115,6 +118,12 @@ class Fencing:
         else:
             self._allowed_since_s.clear()
 
+    def _wait_s(self, power: Power, number: int) -> float:
+        return max(power.silent_s, self._hidden_for_s(number))
+
+    def _is_overdue(self, power: Power, number: int) -> bool:
+        return self._silences.lasted_s(number) >= self._wait_s(power, number)
+
     def _survey(self, state: State, power: Power) -> Survey:
         """It lasts until the next sweep. The log judges each order afresh."""
         if not self._last_survey or self._last_survey.state is not state:
@@ -136,9 +145,7 @@ class Fencing:
             for number in power_orders.outside_crowds(state, silent, survey.most_at_once)
             if lasted_s(number) >= half_s and _ground(survey, number)
         }
-        overdue = [
-            n for n in silent if lasted_s(n) >= power.silent_s and not state.servers[n].unheard
-        ]
+        overdue = [n for n in silent if self._is_overdue(power, n) and not state.servers[n].unheard]
         allowed = [n for n in self._allowed_since_s if self._was_allowed(power, n)]
         racks = {state.ledger.cluster.rack_of[n] for n in overdue} if power.of_racks else set()
         dark = [(rack, True) for rack in sorted(racks) if not state.counters.heard_of_rack[rack]]
@@ -212,7 +219,7 @@ class Fencing:
         feeds, name = power.of_racks, f"rack{state.ledger.cluster.rack_of[members[0]]}"
         assert feeds
         numbers = [number for number in members if not state.servers[number].removed]
-        if any(self._silences.lasted_s(number) < power.silent_s for number in numbers):
+        if not all(self._is_overdue(power, number) for number in numbers):
             return
         silences = tuple(silence_of(state, number) for number in numbers)
         limits = limits_of(power, len(state.servers))

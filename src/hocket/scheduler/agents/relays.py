@@ -1,6 +1,7 @@
 """The relays as one replica sees them: which are connected, and which have a home."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
@@ -14,6 +15,7 @@ from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import (
     JOIN_EVERY_S,
     JOIN_SLOWLY_S,
+    PAST_A_RELAY_S,
     RELAY_LOST_S,
     RELAYS_FIRST_S,
     now_s,
@@ -46,6 +48,8 @@ class Relays:
         self._sessions = sessions
         self._choices_of = cache(partial(relays_of, relays=addresses))
         self._homeless_s: dict[int, float] = {}  # since when, by holder
+        self._last_homeless_s: dict[int, float] = {}  # by relay
+        self._last_mismatch_s: dict[int, float] = {}  # when it called, from another release
         self._unready_s = now_s()
         self._joining = deque[int]()  # relays, in the order of their turns
 
@@ -77,6 +81,24 @@ class Relays:
         for link in list(self.links.values()):
             link.tend()
         self._peers.relays = tuple(FIRST_RELAY + n for n, it in self.links.items() if it.is_home)
+        for relay in range(len(self.addresses)):
+            if self._peers.home_of(FIRST_RELAY + relay) is None:
+                self._last_homeless_s[relay] = now_s()
+
+    def note_another_release(self, relay: int) -> None:
+        self._last_mismatch_s[relay] = now_s()
+
+    def may_hide_for_s(self, server: int) -> float:
+        """How long its relays may keep a sound server silent.
+
+        One with no home hangs up, and agents bear with that for a while. One of another release
+        keeps that release's agents for good, since they understand no replica either.
+        """
+        relays, since_s = self._choices_of(server), now_s() - PAST_A_RELAY_S
+        if any(self._last_mismatch_s.get(relay, since_s) > since_s for relay in relays):
+            return math.inf
+        lacked_a_home = (self._last_homeless_s.get(relay, since_s) > since_s for relay in relays)
+        return PAST_A_RELAY_S if any(lacked_a_home) else 0.0
 
     def close_all(self) -> None:
         self._homeless_s.clear()  # they cannot be blamed for this replica's absence

@@ -43,6 +43,9 @@ class Framed(asyncio.Protocol, Generic[Message]):
     def received(self, message: Message) -> None:
         raise NotImplementedError
 
+    def heard_another_release(self) -> None:
+        """The connection is about to be closed for that."""
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         from_proxy = transport.get_extra_info("credential")
@@ -61,6 +64,8 @@ class Framed(asyncio.Protocol, Generic[Message]):
                     self.received(message)
         except (FrameError, FormatMismatch) as error:
             logger.warning("Closing the connection with %s, because: %s.", self._identity, error)
+            if isinstance(error, FormatMismatch):
+                self.heard_another_release()
             self.close()
 
     def send(self, message: object) -> None:

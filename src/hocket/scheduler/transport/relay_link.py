@@ -74,6 +74,9 @@ class RelayLink(Batching[list[Up], Down]):
         self.replica.collectors.relays[FIRST_RELAY + relay] = self.put
         return True
 
+    def heard_another_release(self) -> None:
+        self.replica.relays.note_another_release(self._relay)
+
     def received(self, message: list[Up]) -> None:
         if not self._is_admitted():
             self.close()
