@@ -26,9 +26,11 @@ from hocket.agent.core.events import (
     BeginHooks,
     CheckHealth,
     Disconnected,
+    EndsRead,
     Event,
     ForgetHooks,
     Hook,
+    KeptEnd,
     Leave,
     RunEpilog,
     Survivor,
@@ -233,6 +235,9 @@ class Agent:
                 await self._stay_connected()
             finally:
                 self._ending = True
+
+    def recall(self, ends: list[KeptEnd]) -> None:
+        self._handle(EndsRead(ends))
 
     async def _stay_connected(self) -> NoReturn:
         """Before each replica it tries its relays, but for one that it has just left."""

@@ -137,6 +137,7 @@ async def serve(settings: AgentSettings) -> None:
             relays=relays,
             hooks=_hook_runner(settings.hooks, host),
         )
+        agent.state.kept_ends.are_unread = True
         noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)
         if is_last_report():
@@ -153,9 +154,11 @@ async def _leave_once_heard(agent: Agent) -> None:
 
 
 async def _recall_earlier_tasks(host: Host, agent: Agent) -> None:
+    ends = []
     with suppress(OSError):
         agent.state.note_begun(await host.disk_calls.quick(host.disk.logged_tasks))
-        agent.state.kept_ends.keep(await host.disk_calls.quick(host.disk.kept_ends))
+        ends = await host.disk_calls.quick(host.disk.kept_ends)
+    agent.recall(ends)
 
 
 async def serve_until_signalled(settings: AgentSettings) -> None:

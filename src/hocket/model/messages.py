@@ -63,6 +63,7 @@ FLOWS_REPEATED_S = 600.0  # in case they were lost; changes are sent with the ne
 REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries another replica
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
 PROPOSAL_SLACK_S = 30.0  # a proposed stop lapses this long after its save limit
+ENDS_KEPT_S = 30 * 86_400.0  # by an agent, for a restore
 
 MAX_LOG_CHUNK_BYTES = 128 * 1024
 MAX_STEP_REPLY_BYTES = 128 * 1024
@@ -70,7 +71,7 @@ MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_TASKS = 256  # in one status
 MAX_RELEASED = 2000  # in one status
-MAX_KEPT_ENDS = 2000  # on one server
+MAX_KEPT_ENDS = 2000  # in one status
 MAX_LOOPS = 128  # in one measurement
 MAX_OBJECTION_LETTERS = 512
 MAX_LOST_PEERS = 64  # in one launch; if a job loses more, its shims wait for `all_held`
@@ -457,6 +458,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     ended_unseen: bool = False  # those two go by its last sign of life, as after a power cut
     ungated: bool = False  # only its traffic shows that it has looped
     success: Exit | None = None  # it has ended so, but holds its slots until a health check ends
+    unconfirmed: bool = False  # of a kept end: the log may have taken the task for lost instead
     ticket: bytes = b""  # until its agent is registered, if the log may lack it
 
 

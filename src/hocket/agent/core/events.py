@@ -51,6 +51,13 @@ class KeptEnd(Struct, frozen=True):
     ticket: bytes = b""
     floor: tuple[int, int] = 0, 0  # the epoch and position by which the log had recorded it
     submission: bytes = b""
+    unconfirmed: bool = False  # as in `TaskStatus`
+
+
+class EndsRead(Struct, frozen=True):
+    """Those that earlier agents have kept, the oldest first."""
+
+    ends: list[KeptEnd]
 
 
 class Disconnected(Struct, frozen=True):
@@ -174,7 +181,17 @@ HealthEvent = HealthCheckDue | HealthChecked | HookEnded
 LimitEvent = TaskTookLimit | TaskAtLimit
 StopEvent = TaskAnswered | TaskObjects | TaskWarns | TaskTimes | TaskHeld | LimitEvent
 TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskLooped | TaskStalled | StopEvent | TaskGone
-Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
+Event = (
+    Desired
+    | Pong
+    | NewEpoch
+    | Disconnected
+    | TaskEvent
+    | Unready
+    | Unaccounted
+    | HealthEvent
+    | EndsRead
+)
 
 
 class StartTask(Struct, frozen=True):

@@ -2,16 +2,20 @@
 
 They are told in pages, with the submissions of the jobs that the backup lacks. Those of the tasks
 that the server still has come after all the ends.
+
+An end is kept for `ENDS_KEPT_S`, unless later ones need its room. The last `LEAST_KEPT` always are.
 """
 
-from collections.abc import Container, Iterable, Mapping
+from bisect import bisect_left, insort
+from collections.abc import Iterable, Mapping
 from operator import attrgetter
 from typing import NamedTuple
 
 from hocket.agent.core.events import KeptEnd, TaskId
 from hocket.model.arrays import split_id
-from hocket.model.messages import MAX_KEPT_ENDS, EndStamp
+from hocket.model.messages import EndStamp
 
+LEAST_KEPT, MOST_KEPT, MOST_KEPT_BYTES = 2000, 50_000, 256 << 20
 PAGE_ENDS = 32  # so that no entry of the log has much to do
 PAGE_BYTES = 32 * 1024  # of tickets and submissions, beside the first
 LAST_PAGE_BYTES = 192 * 1024  # with the tickets of the tasks that the server still has
@@ -33,21 +37,41 @@ class _Item(NamedTuple):
     end: KeptEnd | None = None
 
 
+def has_room(count: int, size_bytes: int) -> bool:
+    return count <= LEAST_KEPT or (count <= MOST_KEPT and size_bytes <= MOST_KEPT_BYTES)
+
+
 class KeptEnds:
     def __init__(self) -> None:
         self.by_task: dict[TaskId, KeptEnd] = {}  # the oldest first
+        self.are_unread = False  # those on the disk, without which no page would be whole
+        self._by_stamp: list[KeptEnd] = []
+        self._size_bytes = 0
 
     def keep(self, ends: Iterable[KeptEnd]) -> None:
         for end in ends:
+            self.drop(end.task)
             self.by_task[end.task] = end
-            if len(self.by_task) > MAX_KEPT_ENDS:
-                del self.by_task[next(iter(self.by_task))]
+            insort(self._by_stamp, end, key=_stamp)
+            self._size_bytes += _size_bytes(end)
+            while not has_room(len(self.by_task), self._size_bytes):
+                self.drop(next(iter(self.by_task)))
+
+    def recall(self, earlier: Iterable[KeptEnd]) -> None:
+        """Those on the disk, which are older than any that it has kept meanwhile."""
+        self.keep([*earlier, *self.by_task.values()])
+        self.are_unread = False
+
+    def drop(self, task: TaskId) -> None:
+        if end := self.by_task.pop(task, None):
+            del self._by_stamp[bisect_left(self._by_stamp, _stamp(end), key=_stamp)]
+            self._size_bytes -= _size_bytes(end)
 
     def page(
         self,
         since: EndStamp,
         first_job: int,
-        in_the_log: Container[TaskId],
+        in_the_log: Iterable[TaskId],
         present: Mapping[TaskId, Papers],
     ) -> Page:
         """The next few.
@@ -70,20 +94,26 @@ class KeptEnds:
         if tickets and not next_page and size_bytes > LAST_PAGE_BYTES:
             next_page = (*due[-1].stamp[:3], due[-1].task.attempt + 1)
         if not next_page:
-            earlier = (it for it in self.by_task.values() if _stamp(it) < since)
-            ends[:0] = (it for it in earlier if it.task in in_the_log)
+            of_the_log = filter(None, map(self.by_task.get, sorted(in_the_log)))
+            ends[:0] = (it for it in of_the_log if _stamp(it) < since)
         return Page(ends, tuple((ticket, it) for it, ticket in tickets.items()), next_page)
 
     def _due(
         self, since: EndStamp, first_job: int, present: Mapping[TaskId, Papers]
     ) -> list[_Item]:
-        ends = self.by_task.values()
+        """At least a page of them, and the first of the next."""
+        first = bisect_left(self._by_stamp, since, key=_stamp)
+        ends = self._by_stamp[first : first + PAGE_ENDS + 1]
         items = [_Item(_stamp(it), it.task, (it.ticket, it.submission), it) for it in ends]
-        floor = max([since[:2], *(it.floor for it in ends)])
+        floor = max([since[:2], *(it.floor for it in self._by_stamp[-1:])])
         for task, papers in present.items():
             if papers[1] and _is_since(task, first_job):
                 items.append(_Item((*floor, _AFTER_ANY_JOB + task.job, task.attempt), task, papers))
         return sorted((it for it in items if it.stamp >= since), key=attrgetter("stamp"))
+
+
+def _size_bytes(end: KeptEnd) -> int:
+    return len(end.ticket) + len(end.submission)
 
 
 def _stamp(end: KeptEnd) -> EndStamp:

@@ -29,6 +29,7 @@ from hocket.agent.core.events import (
     CallOffStop,
     CheckHealth,
     Disconnected,
+    EndsRead,
     Event,
     ForgetTask,
     GiveUpOnPeers,
@@ -86,7 +87,7 @@ from hocket.model.resources import SEATS, UNMEASURED, Machine
 from hocket.model.spec import as_line
 
 HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
-GIVEN_UP = Exit("lost", detail="its server was fenced, or had lost sight of it")
+ENDS_UNREAD = "its disk has yet to say what it ran before the restore"
 SHUTTING_DOWN = "it is shutting down"
 
 
@@ -101,7 +102,9 @@ class _Task:
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
-    is_known: bool = False  # to the log at or since registering, which else took it for lost
+    is_known: bool = (
+        False  # to the log at or since registering, which else may have taken it for lost
+    )
     called_off: bool = False
     settled_peers: Sequence[int] = ()  # of which its shim has been told
     may_await_peers: bool = True  # until this boot has let it begin
@@ -271,10 +274,10 @@ class AgentState:
                 self._replaces = self._sent = None
             case _ if isinstance(event, TaskEvent):
                 self._hear_of_task(event)
-            case Unready(why, lacks_a_gpu):
-                self._unready, self._lacks_a_gpu = why, lacks_a_gpu
-            case Unaccounted(what):
-                self._unaccounted = what
+            case Unready() | Unaccounted():
+                self._hear_of_trouble(event)
+            case EndsRead(ends):
+                self.kept_ends.recall(ends)
             case HookEnded():
                 self.hooks.hear(event)
         if self._desired is not None:
@@ -285,11 +288,14 @@ class AgentState:
 
     def timed(self, status: Status, now_s: float) -> Status:
         """A status with its tasks' times, as of this moment of the boot clock."""
-        kept = self.kept_ends.by_task.values() if status.ended else ()
-        known = {end.task: end.lifetime for end in kept}
-        known.update((name, task.lifetime) for name, task in self._tasks.items())
+
+        def lifetime_of(task: TaskStatus) -> Lifetime | None:
+            name = TaskId(task.job, task.attempt)
+            known = self._tasks.get(name) or self.kept_ends.by_task.get(name)
+            return known.lifetime if known else None
+
         tasks, ended = (
-            tuple(_timed(task, known.get(TaskId(task.job, task.attempt)), now_s) for task in some)
+            tuple(_timed(task, lifetime_of(task), now_s) for task in some)
             for some in (status.tasks, status.ended)
         )
         return replace(status, tasks=tasks, ended=ended)
@@ -302,6 +308,12 @@ class AgentState:
     def _is_beside_trainings(self, name: TaskId) -> bool:
         """If so no health check follows it, since one may slow them."""
         return self._tasks[name].is_cpu_job and bool(self._desired and self._desired.accelerators)
+
+    def _hear_of_trouble(self, event: Unready | Unaccounted) -> None:
+        if isinstance(event, Unready):
+            self._unready, self._lacks_a_gpu = event.why, event.lacks_a_gpu
+        else:
+            self._unaccounted = event.what
 
     def _hear_of_task(self, event: TaskEvent) -> None:
         match event:
@@ -449,14 +461,14 @@ class AgentState:
                     taken_limit=launch.limit_version,
                 )
                 self.note_begun([name])
-                self.kept_ends.by_task.pop(name, None)  # an earlier site's, of the same number
+                self.kept_ends.drop(name)  # an earlier site's, of the same number
                 yield StartTask(launch)
 
     def _forget(self, name: TaskId, task: _Task, end: Exit) -> ForgetTask:
         del self._tasks[name]
-        end, floor = end if task.is_known else GIVEN_UP, (self.epoch, self.position)
+        floor, unconfirmed = (self.epoch, self.position), not task.is_known
         submission = b"" if task.has_ended_its_job else task.submission
-        kept = KeptEnd(name, end, task.lifetime, task.ticket, floor, submission)
+        kept = KeptEnd(name, end, task.lifetime, task.ticket, floor, submission, unconfirmed)
         self.kept_ends.keep([kept])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
         return ForgetTask(name, kept)
@@ -542,10 +554,15 @@ class AgentState:
             is_due = self._since is not None or name not in self._in_the_log
             return replace(task, ticket=self._tasks[name].ticket) if is_due else task
 
+        if self._since is not None and self.kept_ends.are_unread:
+            return replace(status, incomplete=True, problem=ENDS_UNREAD, check=None)
         if self._since is not None:
             present = {name: (it.ticket, it.submission) for name, it in self._tasks.items()}
             page = self.kept_ends.page(self._since, self._first_job, self._in_the_log, present)
-            ended = tuple(TaskStatus(*it.task, it.exit, ticket=it.ticket) for it in page.ends)
+            ended = tuple(
+                TaskStatus(*it.task, it.exit, ticket=it.ticket, unconfirmed=it.unconfirmed)
+                for it in page.ends
+            )
             status = replace(status, since=self._since, ended=ended, next_page=page.next_page)
             status = replace(status, submissions=page.submissions)
         tasks = status.tasks if status.next_page else tuple(map(with_its_own, status.tasks))

@@ -4,8 +4,8 @@ format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
 held/ran-TAG        how long it has run so far; see `shim.stopwatch`
 held/ticket-TAG     its latest ticket, if that is not the one in its record
-logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
-                    and how it ended, with its ticket and its sealed submission
+ends/JOB.ATTEMPT    how it ended, with its ticket and its sealed submission; see `end_records`
+logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission
 released/JOB.ATTEMPT  an empty file in place of that, if the job was released after a restore
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
 audit.jsonl         every order that was accepted or rejected
@@ -32,14 +32,15 @@ from time import monotonic, time
 import msgspec
 
 from hocket.agent.core.events import Audit, KeptEnd, Lifetime, TaskId
-from hocket.agent.executor import lifetimes
+from hocket.agent.executor import end_records, lifetimes
+from hocket.agent.executor.durable_files import replace_durably, sync
 from hocket.agent.executor.shims import Submission, format_record, parse_record
 from hocket.agent.shim.orders import Orders, owner_of
-from hocket.agent.shim.stopwatch import Reading, boot_s
+from hocket.agent.shim.stopwatch import Reading
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.agent.timeouts import LOG_CLOCK_SLACK_S
 from hocket.model.formats import AGENT_DISK
-from hocket.model.messages import MAX_KEPT_ENDS, MAX_RELEASED, RELEASED_ATTEMPTS, Exit
+from hocket.model.messages import MAX_RELEASED, RELEASED_ATTEMPTS, Exit
 
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
@@ -47,32 +48,15 @@ IMAGE_BYTES = 128 << 30  # room for the unpacked images of a server's jobs
 AUDIT_BYTES = 64 << 20
 
 _MARK = "submission-"
-_END = "success"  # so named when no other end was kept
 _OURS = ".hocket"  # in the folder of containers, from which an agent may then remove what it likes
 LAUNCH_BYTES = 256 * 1024  # room for the folders and the record of a large launch
-
-
-class _StoredEnd(msgspec.Struct, omit_defaults=True):
-    job: str
-    attempt: int
-    exit: Exit
-    reading: Reading | None = None
-    ticket: bytes = b""
-    floor: tuple[int, int] = 0, 0
-    age_s: int = 0  # in place of the reading, in format 4: how long it ran, rounded up
-    ended_unseen: bool = False
-    submission: bytes = b""
-
-    def lifetime(self, written_s: float) -> Lifetime | None:
-        if self.reading or not self.age_s:
-            return self.reading and lifetimes.until(self.reading, self.ended_unseen)
-        ended_s = boot_s() - (time() - written_s)
-        return Lifetime(ended_s - self.age_s, ended_s)
 
 
 class AgentDisk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.absolute()
+        self._unwritten: dict[TaskId, KeptEnd] = {}  # ends for which the disk had no room
+        self._awaiting_room: dict[TaskId, int] = {}  # the tags of their records, which stay
 
     def record_file(self, tag: int) -> Path:
         return self.folder / "held" / str(tag)
@@ -82,6 +66,9 @@ class AgentDisk:
 
     def _ticket_file(self, tag: int) -> Path:
         return self.folder / "held" / f"ticket-{tag}"
+
+    def _end_file(self, task: TaskId) -> Path:
+        return self.folder / "ends" / _name(task)
 
     def log_folder(self, task: TaskId) -> Path:
         return self.folder / "logs" / _name(task)
@@ -111,13 +98,14 @@ class AgentDisk:
     def create(self) -> None:
         self.folder.mkdir(0o700, parents=True, exist_ok=True)
         mark_format(self.folder)
-        for name in "held", "logs", "work":
+        for name in "held", "ends", "logs", "work":
             (self.folder / name).mkdir(0o700, exist_ok=True)
 
     def prepare(self, task: TaskId, orders: Orders) -> None:
         """Makes a task's folders, and returns once its record is durable."""
         self.create()
         shutil.rmtree(self.log_folder(task), ignore_errors=True)  # an earlier site's
+        self._end_file(task).unlink(missing_ok=True)
         self.log_folder(task).mkdir(0o700)
         (self.log_folder(task) / _mark_of(Submission.of(orders))).touch(0o600)
         if orders["makes_workdir"]:
@@ -131,15 +119,15 @@ class AgentDisk:
         record_file = Path(orders["record_file"])
         record_file.write_bytes(_without_secrets(orders))
         Path(orders["stopwatch_file"]).write_bytes(b"")
-        _sync(record_file)
-        _sync(record_file.parent)
+        sync(record_file)
+        sync(record_file.parent)
 
     def copy_record(self, tag: int, original: int) -> None:
         """Puts back what an old or empty disk lacks of a live shim's record, an open file.
 
         The shim adds each line to its own first. So one that misses this copy is seen afterwards.
         """
-        file, draft = self.record_file(tag), self.folder / "held" / f"draft-{tag}"
+        file = self.record_file(tag)
         with suppress(OSError):
             self.create()
             if not self.stopwatch_file(tag).exists():
@@ -148,11 +136,7 @@ class AgentDisk:
                 orders, lines = os.pread(original, os.fstat(original).st_size, 0).split(b"\n", 1)
                 if file.exists() and file.read_bytes().endswith(b"\n" + lines):
                     return
-                draft.write_bytes(_without_secrets(json.loads(orders)) + lines)
-                _sync(draft)
-                _sync(draft.rename(file).parent)
-        with suppress(OSError):
-            draft.unlink()
+                replace_durably(file, _without_secrets(json.loads(orders)) + lines)
 
     def claim_log(self, task: TaskId, submission: Submission) -> None:
         """Marks a log's folder that a shim has made again, after the disk was emptied."""
@@ -183,21 +167,21 @@ class AgentDisk:
                 tag, (orders, exit) = int(path.name), parse_record(path.read_bytes())
                 with suppress(OSError):
                     orders["ticket"] = self._ticket_file(tag).read_bytes().hex()
-                yield tag, orders, exit
+                yield tag, orders, exit or self._kept_exit(orders)
             except (OSError, ValueError):  # cut short by a crash
                 with suppress(OSError):
                     for kind in "ran", "ticket":
                         path.with_name(f"{kind}-{path.name}").unlink(missing_ok=True)
                     path.unlink()
 
+    def _kept_exit(self, orders: Orders) -> Exit | None:
+        """A power cut can take a record's last line, and undo the record's removal."""
+        kept = end_records.read(self._end_file(TaskId(orders["job"], orders["attempt"])))
+        return kept.exit if kept else None
+
     def keep_ticket(self, tag: int, ticket: bytes) -> None:
-        draft = self._ticket_file(tag).with_name(f"draft-{tag}")
         with suppress(OSError):
-            draft.write_bytes(ticket)
-            _sync(draft)
-            draft.rename(self._ticket_file(tag))
-        with suppress(OSError):
-            draft.unlink()
+            replace_durably(self._ticket_file(tag), ticket)
 
     def success_of(self, tag: int) -> Exit | None:
         """What a shim had recorded if its job ended well, and it died before that was all gone."""
@@ -232,30 +216,23 @@ class AgentDisk:
         return None
 
     def keep_end(self, end: KeptEnd) -> None:
-        reading, lifetime = None, end.lifetime
-        if lifetime and lifetime.ended_s is not None:
-            reading = Reading.at(lifetime.began_s, lifetime.ended_s)
-        with suppress(OSError):
-            stored = _StoredEnd(*end.task, end.exit, reading, end.ticket, end.floor)
-            stored.submission = end.submission
-            stored.ended_unseen = bool(lifetime and lifetime.ended_unseen)
-            (self.log_folder(end.task) / _END).write_bytes(msgspec.json.encode(stored))
+        """If it cannot be written, the task's record stays until it can."""
+        try:
+            self.create()
+            end_records.write(self._end_file(end.task), end)
+            self._unwritten.pop(end.task, None)
+        except OSError:
+            self._unwritten[end.task] = end
 
     def kept_ends(self) -> list[KeptEnd]:
-        """The last few, the oldest first."""
-        files, found = [], []
-        for file in (self.folder / "logs").glob(f"*/{_END}"):
-            with suppress(OSError):
-                files.append((file.stat().st_mtime, file))
-        for written_s, file in sorted(files)[-MAX_KEPT_ENDS:]:
-            with suppress(OSError, msgspec.DecodeError):  # cut short by a crash
-                it = msgspec.json.decode(file.read_bytes(), type=_StoredEnd)
-                task, lifetime = TaskId(it.job, it.attempt), it.lifetime(written_s)
-                found.append(KeptEnd(task, it.exit, lifetime, it.ticket, it.floor, it.submission))
-        return found
+        """The oldest first."""
+        return end_records.read_all(self.folder / "ends", self.folder / "logs")
 
     def forget(self, task: TaskId, tag: int) -> None:
         self.remove_container(task)
+        if task in self._unwritten:
+            self._awaiting_room[task] = tag
+            return
         for file in self._ticket_file(tag), self.stopwatch_file(tag), self.record_file(tag):
             with suppress(OSError):
                 file.unlink()
@@ -274,7 +251,14 @@ class AgentDisk:
             total_bytes += size
             if (newer >= KEPT_LOGS or total_bytes > KEPT_LOG_BYTES) and folder not in in_use:
                 self._remember_if_released(folder)
+                with suppress(OSError):
+                    end_records.take_from_log(folder, self.folder / "ends")
                 shutil.rmtree(folder, ignore_errors=True)
+        with suppress(OSError):
+            end_records.prune(self.folder / "ends")
+        for task in list(self._awaiting_room):
+            self.keep_end(self._unwritten[task])
+            self.forget(task, self._awaiting_room.pop(task))
         with suppress(OSError):
             marks = sorted(_tasks_in(self.folder / "released"), key=lambda task: -task.attempt)
             for task in marks[MAX_RELEASED + 1 :]:  # the one more shows that a list is not whole
@@ -388,11 +372,3 @@ def _remove_as_root(folder: Path) -> None:
     """Removes a tree that a job made. `rm` follows no link, and copes with any depth."""
     if folder.exists():
         subprocess.run(["rm", "-rf", "--one-file-system", folder], check=False)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
