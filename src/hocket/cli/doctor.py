@@ -22,6 +22,7 @@ from hocket.cli.signatures import Argument, Option
 from hocket.model import words
 from hocket.model.api import ClusterView, FinishedJobCommand, Problem, ServerState, ServerView
 from hocket.model.errors import HocketError
+from hocket.model.messages import ENDS_KEPT_S
 from hocket.model.pool import PoolView
 from hocket.model.resources import UNMEASURED
 from hocket.model.tap import library_name
@@ -304,10 +305,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
         what = f"no server is switched off under {words.listing(lacking)} as leader"
         yield Finding("problem", f"{what}; copy fencing.toml there, and restart it", "fencing")
     yield from _finished_jobs(view)
-    if view.lacking_keys:
-        what = f"jobs are held, since the replicas lack the key {words.listing(view.lacking_keys)}"
-        advice = "copy the former site's credentials/tokens.key to each, as credentials/former.key"
-        yield Finding("problem", f"{what}; {advice}, and restart it", "key")
+    yield from _lacking_keys(view)
     if view.unheard_server:
         yield Finding(
             "problem" if view.jobs.get("held") else "warning",
@@ -324,6 +322,17 @@ def _cluster(site: Site) -> Iterator[Finding]:
     yield from _tap(tap, view, servers)
     yield from _job_limits([server for server in servers if server.machine != UNMEASURED])
     yield from _rdma_counters([server for server in servers if server.machine != UNMEASURED])
+
+
+def _lacking_keys(view: ClusterView) -> Iterator[Finding]:
+    advice = "copy the former site's credentials/tokens.key to each, as credentials/former.key"
+    if view.lacking_keys:
+        what = f"jobs are held, since the replicas lack the key {words.listing(view.lacking_keys)}"
+        yield Finding("problem", f"{what}; {advice}, and restart it", "key")
+    if view.lacking_ticket_keys and time.time() < view.restored_s + ENDS_KEPT_S:
+        names = words.listing(view.lacking_ticket_keys)
+        what = f"jobs since the backup have not come back, since the replicas lack the key {names}"
+        yield Finding("problem", f"{what}; {advice}, and restart it", "key")
 
 
 def _finished_jobs(view: ClusterView) -> Iterator[Finding]:

@@ -103,11 +103,8 @@ def test_an_end_since_the_backup_keeps_its_state_reason_date_and_charge(
     for _ in range(times):
         site.restore(backups[backed_up])
     after = site.state.jobs[job]
-    if spec.batch and end == "crash" and backed_up != "absent":
-        assert after.state == "held"  # a person may have requeued it, onto a server now emptied
-    else:
-        assert (after.state, after.exit_code) == (before.state, before.exit_code)
-        assert after.reason.startswith(before.reason) and after.finished_s == before.finished_s
+    assert (after.state, after.exit_code) == (before.state, before.exit_code)
+    assert after.reason.startswith(before.reason) and after.finished_s == before.finished_s
     assert site.charged_s() == charged_s
 
 

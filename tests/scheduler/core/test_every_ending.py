@@ -1,5 +1,6 @@
 """Every cause of an end against every kind of job. A new cause or kind needs its cells."""
 
+import re
 from typing import get_args
 
 import pytest
@@ -45,20 +46,7 @@ lost         failed  free     free    free    free    failed  free    free    fr
 unhealthy    failed  free     free    free    free    failed  free    free    free    failed
 memory       failed  restart  failed  failed  failed  failed  restart failed  restart failed
 """
-AFTER_A_RESTORE = """
-             plain   restarts saving  renewed script  once    cpu     range   element released
-cancellation gone    gone     gone    gone    gone    gone    gone    gone    gone    gone
-time_limit   failed  failed   failed  held    failed  failed  failed  failed  failed  failed
-withdrawal   held    held     held    held    held    held    held    held    held    held
-hang         failed  held     held    held    held    failed  -       held    held    failed
-failure      failed  held     held    held    held    failed  held    held    held    failed
-checkpoint   -       -        held    held    -       -       -       held    -       -
-requeue      -       -        -       -       held    -       -       -       -       -
-eviction     -       held     -       -       held    -       held    -       held    -
-lost         failed  held     held    held    held    failed  held    held    held    failed
-unhealthy    failed  held     held    held    held    failed  held    held    held    failed
-memory       failed  held     held    held    held    failed  held    held    held    failed
-"""
+AFTER_A_RESTORE = re.sub(r"\b(free|restart)\b", "held", USUALLY)
 CRASH = Exit("exited", 1, rank=0)
 OTHER_FAILURES = {
     "lost": Exit("lost"),

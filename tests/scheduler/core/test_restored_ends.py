@@ -83,7 +83,7 @@ def test_no_release_is_advised_that_would_be_refused(site):
     [
         (1, "rebooted", "tasks", "held"),
         (1, "first", "tasks", "succeeded"),
-        (1, "rebooted", "ended", "succeeded"),
+        (1, "rebooted", "ended", "held"),
         (0, "rebooted", "tasks", "succeeded"),
     ],
 )
@@ -99,3 +99,7 @@ def test_an_end_that_nobody_heard_before_a_reboot_may_not_be_the_last(
     told = Status("new", site.state.servers[0].incarnation, "host0", 9000, launch_table=table)
     site.do(commands.Reported(0, 0, replace(told, **{field: (TaskStatus(job, 1, OK),)})))
     assert site.state_of(job) == fate
+    for number in sorted(site.state.unheard):
+        site.fence(number)
+    site.do(commands.TrustMachines())
+    assert site.state_of(job) == "succeeded"

@@ -52,8 +52,6 @@ def test_each_part_goes_on_or_has_ended_as_before(kind, ends, moment, first):
     site.restore(backups[moment], away=range(4))
     for numbers in [first], [1 - first], [2, 3]:
         site.hear(*numbers)
-    if (kind, ends) == ("hetjob", [("1", CRASH)]) and moment != "absent":
-        before[0] = "held"  # as any script that may have been requeued
     if (kind, ends) == ("hetjob", [("2", LIMIT)]):
         assert before[1] == "held"  # for a requeue, which a restored script cannot have
         before[1] = "failed"
@@ -108,7 +106,7 @@ def test_no_component_outlives_a_script_that_crashes_after_the_restore(moment):
     site.hear(0, 1, 2, 3)
     site.end("1", CRASH)
     assert not site.alive
-    assert {site.state_of(job) for job in "12"} in ({"held"}, {"failed"})
+    assert {site.state_of(job) for job in "12"} == {"failed"}
 
 
 @pytest.mark.parametrize("kind", ["together", "apart"])

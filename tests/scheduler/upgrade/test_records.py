@@ -84,6 +84,10 @@ def test_users_see_what_that_release_showed_them(share):
             names |= {job.partition("_")[0] for job in names}
             of_orphans = *(f"/jobs/{it}{end}" for it in names for end in ":/"), *HELD_IN_USAGE
             wrong = [line for line in wrong if not line.startswith(of_orphans)]
+        lacked = (it.partition("/status/")[2].partition(":")[0] for it in wrong)
+        may_return = filter(state.may_come_back, lacked)
+        put_off = {f"/status/{it}: 'unavailable', where it showed 'not_found'" for it in may_return}
+        wrong = [line for line in wrong if line not in put_off]
         assert not wrong, f"{recording.name}: {len(wrong)} differ\n" + "\n".join(wrong[:12])
 
 

@@ -1,14 +1,13 @@
 """What the usual rules must ask about a job, since the log may have been restored from a backup.
 
-The log then lacks a stretch of time, in which the job may have run again. So an end that would be
-final may only hold it. `core.recovery` finds out what really happened.
+The log then lacks a stretch of time, in which the job may have run again. Its attempt ends by the
+usual rules, but an end that is final waits while a later attempt may exist. `core.recovery` finds
+out what really happened.
 """
 
 from collections.abc import Iterable
-from typing import Literal
 
 from hocket.model.dependencies import SINGLETON
-from hocket.scheduler.core.attempts import hardware
 from hocket.scheduler.core.attempts.transitions import Ending
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import Row
@@ -17,67 +16,54 @@ from hocket.scheduler.core.state.state import State
 
 CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
 
-Held = Literal[
-    "hold",
-    "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
-    "hold_failed",  # it fails once no later attempt can be found
-]
+
+def is_end_unknown(state: State, job: Job) -> bool:
+    """Whether an exit that is lost may have had it run again: a requeue, or a start that failed."""
+    if not (job.restored and (job.may_requeue or not job.latest.all_started)):
+        return False
+    lost = (row.times for row in job.latest.rows if row.exit and row.exit.cause == "lost")
+    return any(it and it.ended_uptime_s <= state.ledger.recovery.uptime_s for it in lost)
 
 
-def in_place_of(state: State, job: Job, ending: Ending) -> Held | None:
-    """For a job whose last task is gone."""
+def must_wait(state: State, job: Job, ending: Ending) -> bool:
+    """Whether the job, whose last task is gone, may have a later attempt in spite of this end."""
     if not job.restored:
-        return None
-    hold_if_failed: Held = "hold_failed" if job.recovered.from_ticket else "hold"
-    match ending, job.stop_cause:
-        case "succeed", None if _may_have_been_overruled(state, job):
-            return "hold"
-        case "cancel", _ if _may_have_run_again(state, job) and state.why_it_may_run(job.id):
-            return "hold_cancelled"
-        case "fail", "time_limit" if _may_have_been_renewed(state, job):
-            return hold_if_failed
-        case "fail", "time_limit" if _may_have_been_extended(state, job):
-            return "hold_failed"
-        case "fail", ("failure" | "hang") if _may_have_run_again(state, job):
-            return hold_if_failed
-    return None
+        return False
+    rows: Iterable[Row] = job.latest.rows
+    if ending == "cancel":
+        return _may_have_run_again(job) and state.why_it_may_run(job.id) is not None
+    if ending == "succeed" and not job.recovered.may_be_fenced:
+        if not job.may_requeue:
+            return False
+        rows = [job.latest.rows[0]]  # only its script could have been requeued as it ended
+    return _may_have_run_again(job) and _may_have_a_successor(state, job, rows)
 
 
-def _may_have_run_again(state: State, job: Job) -> bool:
+def _may_have_run_again(job: Job) -> bool:
     may_be_requeued = job.spec.stoppable or job.may_requeue
     may_be_withdrawn = not job.latest.all_started
-    may_restart = job.has_restarts_left or hardware.outlives_faults(state, job)
+    may_restart = job.has_restarts_left or job.may_run_again
     may_be_evicted = job.spec.borrow or job.borrows  # a released one may then be released again
     return may_restart or may_be_requeued or may_be_withdrawn or may_be_evicted
 
 
-def _may_have_been_overruled(state: State, job: Job) -> bool:
-    """A script may have been requeued as it ended, and a success before a fence counted as lost."""
-    rows = job.latest.rows
-    if job.may_requeue and _may_have_a_successor(state, job, [rows[0]]):
-        return True
-    may_have_been_fenced = job.recovered.has_rebooted and _may_have_run_again(state, job)
-    return may_have_been_fenced and _may_have_a_successor(state, job, rows)
-
-
-def _may_have_been_renewed(state: State, job: Job) -> bool:
-    """It was stopping in the backup, which may end before the exit with which it requeued."""
-    return job.may_requeue and job.latest.stopped_uptime_s <= state.ledger.recovery.uptime_s
-
-
-def _may_have_been_extended(state: State, job: Job) -> bool:
-    """It ran again if its limit had been raised, and its servers had not heard in time."""
-    may_run_again = job.spec.stoppable or job.may_run_again
-    return may_run_again and _may_have_a_successor(state, job, job.latest.rows)
-
-
 def _may_have_a_successor(state: State, job: Job, rows: Iterable[Row]) -> bool:
-    """Whether a later attempt may run, as when one of these tasks had ended before the restore."""
-    was_away = any(
-        row.times and row.times.ended_uptime_s <= state.servers[row.server].connected_s
+    """There is none yet if the restored log has seen each of these tasks at work."""
+    were_seen = all(
+        row.exit
+        and row.exit.cause != "lost"
+        and row.times
+        and row.times.ended_uptime_s > state.servers[row.server].connected_s
         for row in rows
     )
-    return state.is_spared(job.id) or (was_away and state.awaits_a_server())
+    is_known = state.is_spared(job.id) or bool(lacking_key(job))
+    return is_known or (not were_seen and state.awaits_a_server())
+
+
+def lacking_key(job: Job) -> str:
+    """The name of one that would open the ticket of a later attempt than the log's."""
+    attempt, name = job.recovered.unopened or (0, "")
+    return name if attempt > job.attempt else ""
 
 
 def why_it_may_have_begun(state: State, job: Job) -> str | None:
@@ -94,6 +80,8 @@ def is_lost(job: Job) -> bool:
 
 
 def why_held(state: State, job: Job) -> str:
+    if name := lacking_key(job):
+        return f"it has run since the backup, and only the key {name} opens the record of that"
     if is_lost(job):
         return "a restore forgot it, and some server has yet to tell what became of it"
     if job.recovered.released_to is not None:

@@ -109,7 +109,10 @@ def end_attempt(state: State, job: Job) -> None:
         job = job.with_backoff(soon_faults=0, crashes=0, wait_s=0.0)
     elif not hardware.came_soon(job):
         job = job.with_backoff(soon_faults=0)
-    end: Ending | doubts.Held = doubts.in_place_of(state, job, usual := ending(state, job)) or usual
+    end = ending(state, job)
+    if end == "fail" and doubts.is_end_unknown(state, job):
+        end = "requeue"  # which holds it for an operator
+    must_wait = doubts.must_wait(state, job, end)
     if end == "succeed":
         job = replace(job.with_attempt(outcome=NO_OUTCOME), reason="")
     elif end in ("fail", "cancel"):
@@ -120,23 +123,22 @@ def end_attempt(state: State, job: Job) -> None:
     job = replace(job, latest=job.latest.without_rows())
     bad_servers.acquit(state, job)
     state.changes.ended.append(job.id)
-    _go_on(state, job, end, ended_s, keeps_servers)
-
-
-def _go_on(
-    state: State, job: Job, end: Ending | doubts.Held, ended_s: float, keeps_servers: bool
-) -> None:
-    if job.restored and end not in _OUTCOMES:
+    if job.restored and (must_wait or end not in _OUTCOMES):
         job = job.with_attempt(held_end_s=ended_s)
-        job = job.with_recovered(fails_if_last=end == "hold_failed")
         state.changes.doubted.append(job.id)
+    if must_wait and end == "cancel":
+        holds.hold_cancelled(state, job)
+    elif must_wait and end in _OUTCOMES:
+        job = job.with_attempt(outcome=replace(job.latest.outcome, reason=job.reason))
+        holds.hold(state, job.with_recovered(ends_as=end), "restore")
+    else:
+        _go_on(state, job, end, ended_s, keeps_servers)
+
+
+def _go_on(state: State, job: Job, end: Ending, ended_s: float, keeps_servers: bool) -> None:
     match end:
         case "succeed" | "fail" | "cancel":
             finish(state, job, end, ended_s)
-        case "hold" | "hold_failed":
-            holds.hold(state, job, "restore")
-        case "hold_cancelled":
-            holds.hold_cancelled(state, job)
         case "recover":
             job = backoff.before_recovery(state, _after_a_fault(job))
             sentence = "is queued again with no restart used, since its hardware failed"

@@ -161,11 +161,11 @@ def _keep_together(state: State, own: list[Job]) -> None:
     part = own[0].spec.part
     assert part
     away = [job for job in own if not (job.state in ("starting", "running") or job.claim)]
+    if any(job.restored for job in own):
+        away = [job for job in away if _has_surely_left(state, job, own)]
     if part.fail_apart and any(_has_begun(job) or _has_run(job) for job in own):
         for job in own:
             _let_begin(state, state.put_job(job.with_backoff(starts_with=0)))
-    elif any(job.restored for job in own):
-        _follow_into_a_hold(state, own)
     elif away:
         _call_back(state, own, min(away, key=lambda job: job.stop_cause == "eviction"))
     elif all(_has_begun(job) or _is_ready(job) for job in own):
@@ -178,15 +178,11 @@ def _keep_together(state: State, own: list[Job]) -> None:
             _let_begin(state, job)
 
 
-def _follow_into_a_hold(state: State, own: list[Job]) -> None:
-    """After a restore the log may lack any part's attempt. So a part is stopped only for one that
-    was placed with it, and has been seen to fail. They can then be released together.
-    """
-    failed = (it for it in own if it.latest.held_end_s and it.stop_cause in ("failure", "hang"))
-    held = {it.latest.placed_s: it for it in failed if not state.why_it_may_run(it.id)}
-    for job in filter(_has_begun, own):
-        if away := held.get(job.latest.placed_s):
-            transitions.stop(state, job, "eviction", f"part {parts.label(away)} of its set is held")
+def _has_surely_left(state: State, job: Job, own: list[Job]) -> bool:
+    """Whether a restored part's last attempt is over, and was placed with those that still run."""
+    is_last = not (_is_in_doubt(state, job) or job.recovered.found or job.recovered.ends_as)
+    is_theirs = all(it.latest.placed_s == job.latest.placed_s for it in filter(_has_begun, own))
+    return bool(job.latest.held_end_s) and is_last and is_theirs
 
 
 def _is_ready(job: Job) -> bool:

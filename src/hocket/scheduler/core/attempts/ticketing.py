@@ -37,6 +37,7 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         totals.accelerator_s + totals.core_s,
         job.backoff.is_owed_time,
         job.set_end,
+        attempt.limit_version,
     )
 
 

@@ -7,6 +7,8 @@ with its job held and its live tasks spared, until
 - each of its servers has reported or been fenced, or else
 - some task of it lives, and the log has its slots free on the servers that are still unheard.
 
+If its first ticket comes from a server that was fenced, it waits for its other fenced servers too.
+
 Its tasks then start and end by the usual rules, and `Job.restored` keeps it from running again.
 """
 
@@ -36,6 +38,7 @@ from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state.attempt import StopOrder
 from hocket.scheduler.core.state.commands import PartialRelease
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.recovery import Gap
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.tickets import Found, Sighting, Ticket, unpacked
@@ -43,16 +46,16 @@ from hocket.scheduler.core.state.tickets import Found, Sighting, Ticket, unpacke
 _OVERTAKEN = StopOrder("requeue", "a later attempt was found")
 
 
-def note_found(state: State, job: Job, ticket: Ticket, sighting: Sighting) -> None:
+def note_found(state: State, job: Job, ticket: Ticket, sighting: Sighting, gap: Gap) -> None:
     known = job.recovered.found
     if known and known.ticket.attempt > ticket.attempt:
         return
     if known and known.ticket.attempt == ticket.attempt:
-        latest = max(known.ticket, ticket, key=lambda each: len(each.orders))
-        found = Found(latest, known.awaits, known.sightings | {ticket.server: sighting})
+        latest = max(known.ticket, ticket, key=lambda it: (len(it.orders), it.limit_version))
+        found = replace(known, ticket=latest, sightings=known.sightings | {ticket.server: sighting})
         is_news = _lives(found) and not _lives(known)
     else:
-        found, is_news = Found(ticket, ticket.server, {ticket.server: sighting}), True
+        found, is_news = Found(ticket, ticket.server, {ticket.server: sighting}, gap.is_late), True
     job = state.put_job(job.with_recovered(found=found))
     if job.is_placed:
         _end_the_earlier(state, job)
@@ -98,20 +101,35 @@ def _end_held(state: State, job_ids: Iterable[str]) -> None:
             if not state.why_it_may_run(job.id):
                 was_ended_so = job.stop_cause == "cancellation"
                 lifecycle.finish(state, job, "cancel", job.latest.held_end_s * was_ended_so)
-        elif job.recovered.found:
+        elif job.recovered.found or doubts.lacking_key(job):
             continue
-        elif job.latest.held_end_s and (job.recovered.fails_if_last or not job.stop_cause):
+        elif ending := job.recovered.ends_as:
+            job, ended_s = job.with_recovered(ends_as=None), job.latest.held_end_s
             if not state.is_spared(job.id):
-                job, ended_s = replace(job, reason=job.latest.outcome.reason), job.latest.held_end_s
-                lifecycle.finish(state, job, "fail" if job.stop_cause else "succeed", ended_s)
+                job = replace(job, reason=job.latest.outcome.reason)
+                lifecycle.finish(state, job, ending, ended_s)
             else:  # a later attempt, with no ticket
                 state.put_job(job.with_attempt(held_end_s=0.0))
         elif doubts.is_lost(job) and not state.why_it_may_run(job.id):
             revival.end(state, job)
 
 
-def give_orders(state: State, job: Job, ticket: Ticket) -> None:
-    """Those to stop that its attempt had, and the log lacks."""
+def catch_up(state: State, job: Job, ticket: Ticket) -> None:
+    """Gives a placed attempt what its ticket has, and the log lacks."""
+    spec, first = job.spec, job.as_submitted or job.terms
+    if spec.trainer == first.trainer:
+        spec = replace(spec, trainer=ticket.spec.trainer)
+    if ticket.limit_version > job.latest.limit_version:
+        spec = replace(spec, time_limit_s=ticket.spec.time_limit_s)
+        job = state.put_job(job.with_attempt(limit_version=ticket.limit_version))
+        state.changes.servers.update(job.placement.servers)
+    if spec != job.spec:
+        job = state.put_job(replace(job, stored_spec=spec, as_submitted=first))
+        state.changes.servers.update(job.placement.servers)
+    _give_orders(state, job, ticket)
+
+
+def _give_orders(state: State, job: Job, ticket: Ticket) -> None:
     lacking = {cause: reason for cause, reason in ticket.orders if not job.latest.order(cause)}
     if not (more := [StopOrder(*each) for each in lacking.items()]):
         return
@@ -161,6 +179,8 @@ def _awaited(state: State, job: Job, found: Found, placement: Placement) -> int 
         if number >= len(state.servers):
             return number
         server, sighting = state.servers[number], found.sightings.get(number)
+        if found.is_late and server.gap and not (sighting or _lives(found)):
+            return number
         if not server.unheard or (sighting and sighting.task.exit and server.address):
             continue
         is_free = all(set(task.slots).isdisjoint(placement.slots) for task in server.tasks)
@@ -184,8 +204,14 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
         ticket = replace(ticket, orders=(*ticket.orders, ("cancellation", job.reason)))
     seats = dict.fromkeys(placement.servers, SEATS[0])  # for those whose task is at once gone
     seats |= {number: each.seat for number, each in found.sightings.items()}
-    job = _as_it_was_placed(state, validator.with_latest_kept(state, job), ticket)
-    job = job.with_recovered(has_rebooted=any(it.has_rebooted for it in found.sightings.values()))
+    booked_s = job.totals.accelerator_s + job.totals.core_s
+    if job.latest.number == ticket.attempt:  # the log had taken it for lost
+        job = lifecycle.book_late(state, job, min(0.0, ticket.charged_s - booked_s))
+    else:
+        job = validator.with_latest_kept(state, job)
+    may_be_fenced = any(it.may_be_fenced for it in found.sightings.values())
+    job = _as_it_was_placed(state, job, ticket)
+    job = job.with_recovered(may_be_fenced=may_be_fenced, ends_as=None)
     attempt = validator.new_attempt(state, job, placement, seats=seats)
     attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)
     age_s = max(0.0, ledger.at_s - ticket.placed_s)
@@ -196,7 +222,7 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     placed = JobEvent(ticket.placed_s, f"had been placed on {names} before a restore")
     job = replace(job, history=tuple(sorted((*job.history, placed), key=attrgetter("at_s"))))
     job = move(state, job, "place", f"has attempt {attempt.number} back, which a restore forgot")
-    give_orders(state, job, ticket)
+    catch_up(state, job, ticket)
     first = found.sightings.get(placement.servers[0])
     if job.spec.outlives_servers and first and presence.has_begun(first.task.exit):
         # Its script begins last, so even a task that has since been lost had started.

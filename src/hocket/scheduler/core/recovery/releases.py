@@ -126,6 +126,8 @@ def _with_terms(state: State, job: Job, accelerators: int | None) -> Job:
 def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
     """Why a job that a restore holds may not run again."""
     advice = "cancel it, and submit it anew if it should run again"
+    if doubts.lacking_key(job):
+        return f"job {job.id} is held, because {holds.why_held(state, job)}; see `hocket doctor`"
     if doubts.is_lost(job):
         return f"job {job.id} cannot run again, since a restore forgot its submission; {advice}"
     if job.recovered.released_to is not None or job.recovered.shares_its_key:
@@ -150,7 +152,7 @@ def _end_hold(state: State, job: Job, command: commands.Release) -> None:
     for element in elements.made(state, job, ["held"]) if job.array else ():  # the rest inherit it
         state.put_job(_for_one_run(state, _with_size(element, command.accelerators)))
     awaited = tuple(one for one in job.recovered.awaited if one.job in state.jobs)
-    job = job.with_attempt(held_end_s=0.0).with_recovered(found=None, awaited=())
+    job = job.with_attempt(held_end_s=0.0).with_recovered(found=None, awaited=(), ends_as=None)
     job = replace(job, awaits=job.awaits + awaited)
     job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))
     if job.unmet:

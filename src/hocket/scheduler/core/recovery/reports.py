@@ -3,11 +3,13 @@
 The server's `Gap` goes to its agent, which answers with the exits that it has kept since then, a
 page at a time, and with the tasks that it still has. Each comes with its ticket, and with its job's
 submission if the backup lacks that. The last page is the registration, so a server counts as
-unheard until it has told everything.
+unheard until it has told everything. A fence ends only the wait for that: the server is asked when
+it is back. `unopened_tickets` has it asked again if a key was lacking.
 
     a task's attempt is        then
     placed in the log          it gets the exit, and any orders to stop that were forgotten
     later than the log's       it is *found*, and `adoption` makes it the job's latest
+    the log's, taken for lost  likewise, if a fence did that and the restore still holds its job
     of no job in the log       `revival` first makes that job, if the backup was too early for it
     any other                  the log knows how its job ended, and ends it if it was released since
 
@@ -21,21 +23,24 @@ from hocket.model import words
 from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status, TaskStatus
 from hocket.scheduler.core.jobs import arrays
-from hocket.scheduler.core.recovery import adoption, releases, revival
+from hocket.scheduler.core.recovery import adoption, releases, revival, unopened_tickets
 from hocket.scheduler.core.servers import presence, replaced_machines
 from hocket.scheduler.core.state import tickets
 from hocket.scheduler.core.state.commands import Reported
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recovery import Gap
-from hocket.scheduler.core.state.sealing import Keys
+from hocket.scheduler.core.state.sealing import Keys, key_name
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.tickets import Sighting, Ticket
 
 
 def with_tickets_opened(command: Reported, keys: Keys) -> Reported:
-    """A replica does this before the report enters the log. It drops those that it cannot open."""
+    """A replica does this before the report enters the log."""
     status = command.status
     sealed = (task.ticket for task in (*status.ended, *status.tasks) if task.ticket)
     found = tuple(filter(None, (tickets.opened(each, keys) for each in sealed)))
+    named = ((it.job, it.attempt, key_name(it.ticket)) for it in (*status.ended, *status.tasks))
+    unopened = tuple(each for each in named if each[2] not in ("", *keys.names))
     live, ended = (
         tuple(replace(it, ticket=b"") for it in some) for some in (status.tasks, status.ended)
     )
@@ -45,7 +50,7 @@ def with_tickets_opened(command: Reported, keys: Keys) -> Reported:
     whole = tuple((ticket, submission) for ticket, submission in pairs if ticket and submission)
     emptied = ((b"", b""),) * len(whole)  # `why_a_rival` asks whether there were any
     status = replace(status, tasks=live, ended=ended, submissions=emptied)
-    return replace(command, status=status, tickets=found, submissions=whole)
+    return replace(command, status=status, tickets=found, submissions=whole, unopened=unopened)
 
 
 def report(state: State, command: Reported) -> None:
@@ -55,8 +60,8 @@ def report(state: State, command: Reported) -> None:
     is_new = status.incarnation != state.servers[number].incarnation and not status.incomplete
     if is_new and replaced_machines.took_over_unknown(state, command):
         state.put_server(number, replace(state.servers[number], gap=state.ledger.recovery.gap))
-    if is_new and (gap := state.servers[number].gap):
-        _take_in(state, command, gap)
+    if gap := state.servers[number].gap if is_new else None:
+        _take_in(state, command, gap := replace(gap, is_awaited=True))
         if status.next_page:
             server = replace(state.servers[number], gap=replace(gap, since=status.next_page))
             state.put_server(number, server)
@@ -68,9 +73,22 @@ def report(state: State, command: Reported) -> None:
             adoption.note_exit(state, number, _sighting(state, command, task))
     if is_new:
         releases.note_released(state, number, status)
+    before = state.servers[number]
     presence.report(state, command)
+    if gap and gap.is_late and before.fenced is not None:
+        _spare_only_what_is_found(state, number)
     if is_new:
         _end_what_has_finished(state, number, status)
+        unopened_tickets.ask_again(state, number)
+
+
+def _spare_only_what_is_found(state: State, number: int) -> None:
+    """The log has taken a fenced server's other tasks for gone, and may have run them again."""
+    server = state.servers[number]
+    spared = tuple(
+        it for it in server.spared if it in state.jobs and state.jobs[it].recovered.found
+    )
+    state.put_server(number, replace(server, spared=spared))
 
 
 def _end_what_has_finished(state: State, number: int, status: Status) -> None:
@@ -88,14 +106,14 @@ def _has_finished(state: State, job_id: str) -> bool:
     if job := state.jobs.get(job_id):
         return job.is_finished
     name, ledger = split_id(job_id)[0], state.ledger
-    if not name.isdecimal() or int(name) >= ledger.next_job:
-        return False
-    return not any(first <= int(name) < end for first, end in ledger.recovery.skipped)
+    return name.isdecimal() and int(name) < ledger.next_job and not ledger.recovery.lacks(int(name))
 
 
 def _take_in(state: State, command: Reported, gap: Gap) -> None:
     number, status = command.server, command.status
-    state.put_server(number, replace(state.servers[number], connected_s=state.ledger.uptime_s))
+    server = replace(state.servers[number], connected_s=state.ledger.uptime_s, gap=gap)
+    state.put_server(number, server)
+    unopened_tickets.note(state, command, gap)
     for shown, submission in command.submissions:
         if shown.server == number and (
             arrays.recorded(state, shown.job) or revival.revive(state, shown, gap)
@@ -107,10 +125,13 @@ def _take_in(state: State, command: Reported, gap: Gap) -> None:
             _note_ticket(
                 state, ticket, replace(_sighting(state, command, seen), seat=ticket.seat), gap
             )
-    for seen in status.ended:
+    for seen in (*status.ended, *status.tasks):
         task = state.servers[number].task_of(seen.job)
         if task and seen.exit and task.attempt == seen.attempt:
-            presence.note_task(state, task, seen, status.age_s)
+            if _sighting(state, command, seen).may_be_fenced:
+                state.put_job(state.jobs[task.job].with_recovered(may_be_fenced=True))
+            if seen in status.ended:
+                presence.note_task(state, task, seen, status.age_s)
 
 
 def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> None:
@@ -118,14 +139,23 @@ def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> 
     if job is None or job.is_finished or (job.user, job.key) != (ticket.user, ticket.key):
         return
     if job.is_placed and job.attempt == ticket.attempt:
-        if sighting.has_rebooted:
-            job = state.put_job(job.with_recovered(has_rebooted=True))
-        adoption.give_orders(state, job, ticket)
-    elif (job.restored or job.may_have_run) and job.attempt < ticket.attempt:
-        adoption.note_found(state, job, ticket, sighting)
+        adoption.catch_up(state, job, ticket)
+    elif (job.restored or job.may_have_run) and _is_news(state, job, ticket, gap):
+        adoption.note_found(state, job, ticket, sighting, gap)
+
+
+def _is_news(state: State, job: Job, ticket: Ticket, gap: Gap) -> bool:
+    if job.attempt != ticket.attempt:
+        return job.attempt < ticket.attempt
+    if not (gap.is_late and job.may_have_run and job.latest.number == ticket.attempt):
+        return False
+    are_all_untold = all(state.servers[number].gap for number in job.placement.servers)
+    return bool(job.recovered.found) or (job.latest.outcome.lost is not None and are_all_untold)
 
 
 def _sighting(state: State, command: Reported, task: TaskStatus) -> Sighting:
+    """A server must be off to be fenced, and then has a new launch table."""
     status, server = command.status, state.servers[command.server]
     has_rebooted = server.unheard and server.backup_table != status.launch_table
-    return Sighting(task, state.ledger.uptime_s - status.age_s, has_rebooted=has_rebooted)
+    uptime_s = state.ledger.uptime_s - status.age_s
+    return Sighting(task, uptime_s, may_be_fenced=has_rebooted or task.unconfirmed)

@@ -44,7 +44,7 @@ def begin_again(state: State, command: Restored) -> None:
     recovery.skipped += ((ledger.next_job, beyond),)
     ledger.next_job = ledger.first_version = beyond
     if not state.quotas_in_doubt:  # or the backup itself had servers to hear from
-        recovery.gap, recovery.revived = gap, {}
+        recovery.gap = gap
     recovery.at_s, recovery.uptime_s = command.at_s, ledger.uptime_s
     recovery.quotas_in_doubt = recovery.keys_in_doubt = True
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
@@ -55,7 +55,9 @@ def begin_again(state: State, command: Restored) -> None:
             silent = replace(silent, silent_since_s=ledger.uptime_s)
         silent = replace(silent, backup_table=server.launch_table or server.backup_table)
         orders = server.power_orders + forgotten
-        state.put_server(number, replace(silent, gap=server.gap or gap, power_orders=orders))
+        untold = server.unopened.gap if server.unopened else server.gap or gap
+        silent = replace(silent, gap=Gap(untold.since, untold.first_job), unopened=None)
+        state.put_server(number, replace(silent, power_orders=orders))
     for array in sorted(state.arrays):
         hold_for_restore(state, state.jobs[array])
     for job_id in sorted([*state.by_state["held"], *state.by_state["queued"]], key=id_order):

@@ -26,10 +26,12 @@ _NEVER_SEEN = "a restore forgot it, and no server remembers running it"
 def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
     """None if the log has known the job, which has then finished and left the state."""
     ledger, (name, index) = state.ledger, split_id(ticket.job)
-    if int(name) < gap.first_job or name in state.jobs or name in ledger.recovery.revived:
+    is_new = int(name) >= ledger.next_job and not ledger.recovery.has_revived(int(name))
+    if int(name) < gap.first_job or name in state.jobs:
         return None
-    if ticket.attempt > 1 or index is not None:
-        ledger.recovery.revived[name] = None
+    if not (is_new or ledger.recovery.lacks(int(name))):
+        return None
+    ledger.recovery.note_revived(int(name))
     account = ledger.accounts.setdefault(ticket.user, Account())
     account.spent.setdefault(ticket.spec.tenant, Spent())
     job = _as_submitted(state, ticket, name)

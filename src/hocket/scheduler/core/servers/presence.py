@@ -175,7 +175,7 @@ def report(state: State, command: Reported) -> None:
     booted = status.incarnation != server.incarnation  # the agent is new; the machine may not be
     # With the same launch table as before, a task that is not listed never began, and still may.
     lists_all_begun = status.launch_table == server.launch_table != ""
-    was_unheard, in_doubt = server.unheard, _ends_in_doubt(state, server, status)
+    was_unheard = server.unheard
     if booted:
         _revoke_older_credentials(state, command)
         replaced_machines.note_address(state, number, status)
@@ -190,7 +190,6 @@ def report(state: State, command: Reported) -> None:
     for task, seen in pair(server, status):
         if seen:
             measuring.note_report(state, task, seen, status.age_s, before)
-        if seen and task not in in_doubt:
             loss, used = command.losses.get(task.job, 0.0), consumed_by(status, seen)
             note_progress(state, [(task, seen)], loss, [used] if used else [])
         elif booted and (state.row_of(task).started or not lists_all_begun):
@@ -227,17 +226,6 @@ def _revoke_older_credentials(state: State, command: Reported) -> None:
     name, known = f"server-{command.server}", state.ledger.revoked_ms
     if is_newer:
         state.ledger.revoked_ms = known | {name: max(command.issued_ms - 1, known.get(name, -1))}
-
-
-def _ends_in_doubt(state: State, server: Server, status: Status) -> list[Task]:
-    """The backup's tasks whose ends nobody heard before a reboot, and whose jobs may run again.
-
-    The restore may have forgotten a fence, after which they did. So those ends count as lost.
-    """
-    if server.backup_table in ("", status.launch_table):
-        return []
-    ended = ((it, state.jobs[it.job]) for it, seen in pair(server, status) if seen and seen.exit)
-    return [task for task, job in ended if job.may_run_again or job.has_restarts_left]
 
 
 def note_task(state: State, task: Task, seen: TaskStatus, held_s: float = 0.0) -> None:
@@ -291,7 +279,7 @@ def account_for(state: State, number: int, server: Server) -> None:
     """Stores a server that reported or was fenced, and notes what may have waited for that."""
     old = state.servers[number]
     state.put_server(number, server)
-    if old.unheard and not server.unheard:
+    if old.gap and not server.unheard:
         state.changes.heard.append(number)
     state.changes.doubted += set(old.orphans).difference(server.orphans)
 
@@ -397,7 +385,8 @@ def fence(state: State, command: Fence) -> Done:
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
     if server.unheard:  # so the operator cannot have meant a machine that it replaced
         replaced_machines.forget_move(state, number)
-    account_for(state, number, replace(disowned(state, server), fenced=command.reason))
+    gap = server.gap and replace(server.gap, is_awaited=False, is_late=True)
+    account_for(state, number, replace(disowned(state, server), fenced=command.reason, gap=gap))
     for task in server.tasks:
         tasks.lost(state, task, tasks.FENCED)
     return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")

@@ -322,6 +322,7 @@ class Reported(_Command, frozen=True):
     issued_ms: int = 0  # the date of its agent's credentials
     tickets: tuple[Ticket, ...] = ()  # those of the status, opened
     submissions: tuple[tuple[Ticket, Submission], ...] = ()  # likewise
+    unopened: tuple[tuple[str, int, str], ...] = ()  # the job, attempt and key of each that is not
 
 
 class Run(Struct, frozen=True, array_like=True, gc=False):

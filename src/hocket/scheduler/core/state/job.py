@@ -83,8 +83,9 @@ class Recovered(Struct, frozen=True, omit_defaults=True, gc=False):
     found: Found | None = None  # a later attempt, which has yet to be adopted
     released_to: int | None = None  # a server where it ran, after a release that the backup lacks
     awaited: tuple[Dependency, ...] = ()  # as it was adopted; a release must wait for these again
-    has_rebooted: bool = False  # a server of its latest attempt has, since the backup
-    fails_if_last: bool = False  # it is held only until no later attempt can be found
+    may_be_fenced: bool = False  # its latest attempt may have counted as lost, and been repeated
+    ends_as: Literal["succeed", "fail"] | None = None  # once no later attempt can be found
+    unopened: tuple[int, str] | None = None  # an attempt whose ticket needs a key, and its name
 
 
 NOT_RECOVERED = Recovered()

@@ -10,6 +10,15 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
 
     since: EndStamp  # the ends that its agent has kept, from this one on
     first_job: int  # the lowest number that the backup had not given out
+    is_awaited: bool = True  # false while its server is fenced, which ends only the wait
+    is_late: bool = False  # the log has gone on without it
+
+
+class Unopened(Struct, frozen=True, gc=False):
+    """The tickets that a server has shown, and that no key at hand could open."""
+
+    gap: Gap  # which has them all
+    keys: tuple[str, ...]  # the names of those that would
 
 
 class Recovery(Struct):
@@ -24,6 +33,17 @@ class Recovery(Struct):
     superseded: tuple[int, ...] = ()  # servers that moved since the backup, until heard there
     unlisted: tuple[int, ...] = ()  # servers whose agents have called, though the backup lacks them
     untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
-    # Jobs that were made from tickets, and of which another may come once they have left the state.
-    revived: dict[str, None] = {}
+    revived: dict[int, int] = {}  # the job numbers that were made from tickets, 64 bits to a word
+    ticket_keys: tuple[str, ...] = ()  # the names of those that `Unopened` tickets have needed
     skipped: tuple[tuple[int, int], ...] = ()  # the ranges of job numbers that restores jumped over
+
+    def lacks(self, number: int) -> bool:
+        """Whether a restore may have forgotten a job of this number, which has not come back."""
+        is_skipped = any(first <= number < end for first, end in self.skipped)
+        return is_skipped and not self.has_revived(number)
+
+    def has_revived(self, number: int) -> bool:
+        return bool(self.revived.get(number // 64, 0) >> number % 64 & 1)
+
+    def note_revived(self, number: int) -> None:
+        self.revived[number // 64] = self.revived.get(number // 64, 0) | 1 << number % 64

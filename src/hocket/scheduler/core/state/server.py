@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from hocket.model.api import ServerState
 from hocket.model.messages import CheckState
 from hocket.model.resources import UNMEASURED, Machine
-from hocket.scheduler.core.state.recovery import Gap
+from hocket.scheduler.core.state.recovery import Gap, Unopened
 from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
 
 
@@ -91,7 +91,8 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     tasks: tuple[Task, ...] = ()
     orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
     spared: tuple[str, ...] = ()  # of those, the ones that may finish; its agent ends the others
-    gap: Gap | None = None  # from a restore until it has reported
+    gap: Gap | None = None  # from a restore until it has told all
+    unopened: Unopened | None = None  # it is asked again once one of those keys is at hand
     drained: str | None = None  # the reason
     fenced: str | None = None  # the reason
     removed: bool = False
@@ -156,8 +157,8 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def unheard(self) -> bool:
-        """Whether it has not reported since a restore, so that anything may be running on it."""
-        return self.gap is not None and not self.removed
+        """Whether it has neither reported nor been fenced since a restore, and may run anything."""
+        return self.gap is not None and self.gap.is_awaited and not self.removed
 
     @property
     def jobs(self) -> set[str]:

@@ -115,8 +115,17 @@ class State:
     def job(self, job_id: str) -> Job:
         if job := self.jobs.get(job_id):
             return job
+        if self.may_come_back(job_id):
+            why = f"a restore has forgotten job {job_id}, if there was one"
+            raise Refused("unavailable", f"{why}, and it may be on {self.unheard_server()}")
         or_else = ", or a restore has forgotten it" * bool(self.ledger.restored_s)
         raise Refused("not_found", f"there is no job {job_id}, or it finished long ago{or_else}")
+
+    def may_come_back(self, job_id: str) -> bool:
+        """Whether a server that has yet to report may have this job, which the log lacks."""
+        name = split_id(job_id)[0]
+        is_lacked = name.isdecimal() and self.ledger.recovery.lacks(int(name))
+        return is_lacked and self.awaits_a_server() and not self.orphaned_on(job_id)
 
     def row_of(self, task: Task) -> Row:
         return self.jobs[task.job].latest.rows[task.node_rank]

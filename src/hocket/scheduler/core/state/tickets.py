@@ -54,6 +54,7 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     charged_s: float = 0.0
     is_owed_time: bool = False
     set_end: Literal["succeed", "fail"] | None = None  # what an order from its set means
+    limit_version: int = 1  # of the time limit in its spec
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -72,7 +73,7 @@ class Sighting(Struct, frozen=True, array_like=True, gc=False):
     task: TaskStatus
     uptime_s: float  # when that was true
     seat: int = 0
-    has_rebooted: bool = False  # its server, since the backup
+    may_be_fenced: bool = False  # its server, since the backup and before its end was heard
 
 
 class Found(Struct, frozen=True, gc=False):
@@ -81,6 +82,7 @@ class Found(Struct, frozen=True, gc=False):
     ticket: Ticket
     awaits: int  # that server
     sightings: dict[int, Sighting] = {}  # by server
+    is_late: bool = False  # its first ticket came after a fence, so the others' may too
 
 
 _DECODER, _OF_SUBMISSIONS = msgpack.Decoder(Ticket), msgpack.Decoder(Submission)

@@ -1,9 +1,20 @@
 """How `Job` has changed since format 8."""
 
-from hocket.scheduler.upgrade.records import Record, attempts, specs
+from hocket.scheduler.upgrade.records import Record, attempts, rename, specs
 
 
 def migrate(job: Record) -> None:
     specs.migrate(job)
+    _name_its_waiting_end(job)
     if "latest" in job:
         attempts.migrate(job["latest"], job)
+
+
+def _name_its_waiting_end(job: Record) -> None:
+    """Of a restored job. `Sighting.has_rebooted` has only a new name, which is not stored."""
+    recovered, latest = job.get("recovered", {}), job.get("latest", {})
+    rename(recovered, has_rebooted="may_be_fenced")
+    has_failed, is_waiting = recovered.pop("fails_if_last", False), latest.get("held_end_s")
+    has_succeeded = not latest.get("outcome", {}).get("cause")
+    if is_waiting and job.get("state") == "held" and (has_failed or has_succeeded):
+        job["recovered"] = recovered | {"ends_as": "fail" if has_failed else "succeed"}

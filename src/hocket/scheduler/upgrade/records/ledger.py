@@ -6,6 +6,14 @@ from hocket.scheduler.upgrade.records import Record, Snapshot
 def migrate(whole: Snapshot) -> None:
     for reading in whole.ledger["history"]["readings"].values():
         migrate_reading(reading)
+    _pack_revived(whole.ledger["recovery"])
+
+
+def _pack_revived(recovery: Record) -> None:
+    names, words = recovery["revived"], dict[int, int]()
+    for word, bit in (divmod(int(name), 64) for name in names):
+        words[word] = words.get(word, 0) | 1 << bit
+    recovery["revived"] = words
 
 
 def migrate_reading(reading: Record) -> None:

@@ -1,0 +1,187 @@
+"""A server is asked until it has told all, and what it tells late starts no job again."""
+
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.batch import Batch
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.sealing import Keys
+from tests.scheduler.core.real_agents import Site
+from tests.scheduler.core.storing import store
+from tests.scheduler.core.test_overruled_ends import begin, run_again
+
+ONE, CRASH = JobSpec(("train",), 8), Exit("exited", 3, rank=0)
+RESTARTS = replace(ONE, restarts=1)
+OLD, NEW, BOTH = Keys([b"old"]), Keys([b"new"]), Keys([b"new", b"old"])
+
+
+@pytest.fixture
+def site():
+    return Site()
+
+
+def seen(site, job):
+    job = site.state.jobs[job]
+    return job.state, job.exit_code, job.finished_s, site.charged_s()
+
+
+def restore_and_fence(site, backup, *servers):
+    for number in servers:
+        site.reboot(number)
+    site.restore(backup, away=servers)
+    for number in servers:
+        site.fence(number)
+    assert not site.state.awaits_a_server()
+
+
+def use(site, keys):
+    site.keys = keys
+    site.do(commands.KeysAtHand(keys.names))
+    site.settle()
+
+
+def restore_onto_a_new_site(site, backup):
+    site.restore(backup, away=range(4))
+    use(site, NEW)
+    site.hear(*range(4))
+    assert site.state.ledger.recovery.ticket_keys == OLD.names
+
+
+@pytest.mark.parametrize("order", [(0,), *permutations((0, 1))])
+@pytest.mark.parametrize("backed_up", ["absent", "waiting", "running"])
+def test_fenced_servers_tell_what_they_ran_when_they_return(site, backed_up, order):
+    spec = replace(RESTARTS, accelerators=8 * len(order))
+    job, backup = begin(site, spec, backed_up, *sorted(order))
+    site.wait(50)
+    site.end(job)
+    before, starts = seen(site, job), list(site.starts)
+    restore_and_fence(site, backup, *order)
+    for number in order:
+        site.wait(100)
+        site.hear(number)
+    assert (seen(site, job), site.starts) == (before, starts)
+    assert all(server.usable and not server.gap for server in site.state.servers)
+
+
+def test_they_tell_many_pages_and_a_second_restore_awaits_them_again(site):
+    backup = site.back_up()
+    for _ in range(70):
+        site.end(site.start(ONE, 0))
+    restore_and_fence(site, backup, 0)
+    site.restore(site.back_up(), away=[0])
+    assert site.state.unheard == {0}
+    site.hear(0)
+    assert site.state.count("succeeded") == 70
+
+
+def test_a_gang_is_held_as_unknown_while_one_of_its_fenced_servers_stays_away(site):
+    job, backup = begin(site, replace(ONE, accelerators=16), "absent", 0, 1)
+    site.end(job)
+    restore_and_fence(site, backup, 0, 1)
+    site.hear(0)
+    assert site.state_of(job) == "held"
+    site.do(commands.RemoveServer(1))
+    assert site.state_of(job) == "failed"
+
+
+@pytest.mark.parametrize("stage", ["queued", "running", "succeeded", "stored"])
+@pytest.mark.parametrize("backed_up", ["absent", "waiting", "running"])
+def test_a_late_ticket_leaves_a_released_job_as_it_is(site, backed_up, stage):
+    job, backup = begin(site, RESTARTS, backed_up, 0)
+    site.end(job, CRASH)
+    run_again(site, job, 1)
+    site.end(job, Exit("lost"))
+    restore_and_fence(site, backup, 1)
+    assert site.refusal(commands.Release(job, "admin")) is None
+    if stage != "queued":
+        site.launch(job, 2)
+    if stage in ("succeeded", "stored"):
+        site.end(job)
+    if stage == "stored":
+        store(site)
+    before = site.state.jobs.get(job), list(site.starts), dict(site.alive)
+    site.hear(1)
+    assert (site.state.jobs.get(job), site.starts, site.alive) == before
+
+
+def test_nor_does_it_make_a_job_again_that_has_left_for_the_history(site):
+    job, backup = begin(site, replace(ONE, accelerators=16), "absent", 0, 1)
+    site.end(job)
+    restore_and_fence(site, backup, 1)
+    store(site)
+    site.restore(site.back_up(), away=[1])
+    site.hear(1)
+    assert job not in site.state.jobs
+
+
+def test_a_task_that_outlived_the_fence_of_its_server_is_ended(site):
+    job, backup = begin(site, ONE, "running", 0)
+    site.restore(backup, away=[0])
+    site.fence(0)
+    site.hear(0)
+    assert (site.state_of(job), site.alive) == ("failed", {})
+
+
+@pytest.mark.parametrize("ends", ["before", "meanwhile", "afterwards"])
+@pytest.mark.parametrize("backed_up", ["absent", "waiting"])
+def test_a_key_that_comes_late_brings_the_jobs_back(site, backed_up, ends):
+    use(site, OLD)
+    job, backup = begin(site, ONE, backed_up, 0)
+    site.wait(50)
+    if ends == "before":
+        site.end(job)
+    restore_onto_a_new_site(site, backup)
+    if backed_up == "waiting":
+        assert OLD.names[0] in site.do(commands.Release(job, "admin")).message
+        assert site.state_of(job) == "held"
+    other = site.start(ONE, 1)
+    if ends == "meanwhile":
+        site.end(job)
+    use(site, BOTH)
+    site.end(job)
+    assert (site.state_of(job), site.state_of(other)) == ("succeeded", "running")
+    assert site.charged_s() == 8 * (50 if ends == "before" else 52) and len(site.starts) == 2
+    use(site, NEW)
+    assert not site.state.ledger.recovery.ticket_keys
+
+
+def test_an_end_waits_for_the_key_of_a_later_attempt(site):
+    use(site, OLD)
+    job, backup = begin(site, replace(ONE, batch=Batch("#!/bin/sh")), "running", 0)
+    site.away.add(0)
+    site.do(commands.Requeue(job, "alice"))
+    site.end(job, CRASH)
+    site.do(commands.Reported(0, 0, site.statuses[0]))  # which crosses the order
+    site.hear(0)
+    run_again(site, job, 1)
+    site.end(job)
+    restore_onto_a_new_site(site, backup)
+    assert site.state_of(job) == "held"
+    use(site, BOTH)
+    assert site.state_of(job) == "succeeded"
+
+
+def test_a_key_that_is_lost_for_good_keeps_no_server_and_no_other_job_waiting(site):
+    use(site, OLD)
+    idle = site.submit(ONE, new_key(0))
+    job, backup = begin(site, ONE, "waiting", 0)
+    site.end(job)
+    restore_onto_a_new_site(site, backup)
+    site.do(commands.Cancel(job, "alice"), commands.Release(idle, "admin"))
+    site.launch(idle, 0)
+    assert (site.state_of(job), site.state_of(idle)) == ("cancelled", "running")
+
+
+def test_a_number_that_may_come_back_is_not_yet_called_unknown(site):
+    job, backup = begin(site, ONE, "absent", 0)
+    site.restore(backup, away=[0, 1])
+    assert site.refusal(commands.Cancel(job, "alice")) == "unavailable"
+    site.hear(0)
+    assert site.refusal(commands.Cancel(job, "alice")) is None
+    assert site.refusal(commands.Cancel("77", "alice")) == "unavailable"
+    site.fence(1)
+    assert site.refusal(commands.Cancel("77", "alice")) == "not_found"
