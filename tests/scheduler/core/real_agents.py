@@ -84,10 +84,11 @@ class Site(Driver):
     def back_up(self):
         return list(snapshot.encode(self.state)), self.now_s
 
-    def restore(self, backup, away=()):
+    def restore(self, backup, away=(), keeps_marks=True):
         """The uptime goes back. The date does not, nor do the marks on the replicas' disks."""
         self.wait(1)
-        marks = {name: ms for name, ms in self.state.ledger.revoked_ms.items() if name == _COUNT}
+        known = self.state.ledger.revoked_ms.items() if keeps_marks else ()
+        marks = {name: ms for name, ms in known if name == _COUNT or name.endswith("-pool")}
         date_s, self.away = self.date_s, set(away)
         self.state, self.now_s = loaded(backup[0]), backup[1]
         self.clock_error_s, self.epoch = date_s - self.now_s, int(date_s)

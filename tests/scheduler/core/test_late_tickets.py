@@ -10,6 +10,7 @@ from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.sealing import Keys
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.real_agents import Site
 from tests.scheduler.core.storing import store
 from tests.scheduler.core.test_overruled_ends import begin, run_again
@@ -78,6 +79,38 @@ def test_they_tell_many_pages_and_a_second_restore_awaits_them_again(site):
     assert site.state.count("succeeded") == 70
 
 
+@pytest.mark.parametrize("backed_up", ["absent", "waiting"])
+def test_a_gang_s_success_waits_for_its_fenced_server(site, backed_up):
+    job, backup = begin(site, replace(ONE, accelerators=16), backed_up, 0, 1)
+    site.wait(50)
+    site.end(job)
+    before = seen(site, job)
+    restore_and_fence(site, backup, 1)
+    assert site.state_of(job) == "held" and "fenced server1" in site.state.jobs[job].reason
+    site.hear(1)
+    assert seen(site, job) == before
+
+
+@pytest.mark.parametrize("order", [commands.Cancel, commands.Release])
+def test_an_operator_who_does_not_wait_for_it_loses_no_proven_charge(site, order):
+    job, backup = begin(site, replace(ONE, accelerators=16), "waiting", 0, 1)
+    site.wait(50)
+    site.end(job)
+    restore_and_fence(site, backup, 1)
+    site.do(order(job, "admin"))
+    assert site.state_of(job) != "held" and site.charged_s() == 8 * 50
+
+
+@known_bug("a fence fails the jobs that ran in the backup, and their true ends come too late")
+def test_a_job_that_ran_in_the_backup_gets_its_end_from_a_fenced_server(site):
+    job, backup = begin(site, ONE, "running", 0)
+    site.end(job)
+    restore_and_fence(site, backup, 0)
+    site.hear(0)
+    with the_bug():
+        assert site.state_of(job) == "succeeded"
+
+
 def test_a_gang_is_held_as_unknown_while_one_of_its_fenced_servers_stays_away(site):
     job, backup = begin(site, replace(ONE, accelerators=16), "absent", 0, 1)
     site.end(job)
@@ -110,7 +143,7 @@ def test_a_late_ticket_leaves_a_released_job_as_it_is(site, backed_up, stage):
 
 def test_nor_does_it_make_a_job_again_that_has_left_for_the_history(site):
     job, backup = begin(site, replace(ONE, accelerators=16), "absent", 0, 1)
-    site.end(job)
+    site.end(job, CRASH)
     restore_and_fence(site, backup, 1)
     store(site)
     site.restore(site.back_up(), away=[1])

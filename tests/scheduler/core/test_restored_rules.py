@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.api import NewServer, PoolSettings
 from hocket.model.batch import Batch
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
@@ -100,3 +101,21 @@ def test_but_a_limit_that_is_given_after_the_restore_comes_first():
     site.do(commands.Update(job, "admin", JobUpdate(time_limit_s=100.0)))
     site.hear(0)
     assert site.state.jobs[job].spec.time_limit_s == 100
+
+
+@pytest.mark.parametrize("keeps_marks", [True, False])
+def test_no_job_comes_back_into_a_pool_that_it_does_not_fit(keeps_marks):
+    site = Site()
+    site.do(commands.SetPool("cpu", PoolSettings(accelerators_per_server=0)))
+    backup = site.back_up()
+    site.do(add := commands.AddServer(NewServer("fresh", rack=1)))
+    site.boot(4)
+    site.settle()
+    site.end(job := site.start(ONE, 4))
+    site.restore(backup, keeps_marks=keeps_marks)
+    refusal = site.refusal(commands.AddServer(NewServer("other", rack=1, pool="cpu")))
+    assert refusal == ("conflict" if keeps_marks else None)
+    if keeps_marks:
+        site.do(add)
+    site.settle()
+    assert site.state_of(job) == "succeeded" if keeps_marks else job not in site.state.jobs

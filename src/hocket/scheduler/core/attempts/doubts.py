@@ -82,6 +82,9 @@ def is_lost(job: Job) -> bool:
 def why_held(state: State, job: Job) -> str:
     if name := lacking_key(job):
         return f"it has run since the backup, and only the key {name} opens the record of that"
+    if (found := job.recovered.found) and found.awaits in state.fenced:
+        server = state.server_name(found.awaits)
+        return f"it has run since the backup, and the fenced {server} has yet to tell how it ended"
     if is_lost(job):
         return "a restore forgot it, and some server has yet to tell what became of it"
     if job.recovered.released_to is not None:

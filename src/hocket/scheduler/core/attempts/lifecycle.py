@@ -258,9 +258,19 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
         job, finished_s=at_s or state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s
     )
     job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")
-    job = job.with_recovered(found=None)
+    job = without_found(state, job)
     job = job.with_totals(unrecorded=()) if job.totals.unrecorded else job
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
+
+
+def without_found(state: State, job: Job) -> Job:
+    """An attempt that will not be adopted costs what its servers have told."""
+    if not (found := job.recovered.found):
+        return job
+    ticket, booked_s = found.ticket, job.totals.accelerator_s + job.totals.core_s
+    ran_s = math.fsum(each.task.ran_s or 0.0 for each in found.sightings.values())
+    cost_s = ticket.charged_s + ran_s * (len(ticket.slots) or ticket.spec.cores or 1)
+    return book_late(state, job, max(0.0, cost_s - booked_s)).with_recovered(found=None)
 
 
 def book_late(state: State, job: Job, cost_s: float) -> Job:

@@ -7,7 +7,8 @@ with its job held and its live tasks spared, until
 - each of its servers has reported or been fenced, or else
 - some task of it lives, and the log has its slots free on the servers that are still unheard.
 
-If its first ticket comes from a server that was fenced, it waits for its other fenced servers too.
+One that is over also waits for its fenced servers, if only they can say whether it succeeded, or if
+its first ticket came from such a server. An operator may release or cancel it meanwhile.
 
 Its tasks then start and end by the usual rules, and `Job.restored` keeps it from running again.
 """
@@ -25,6 +26,7 @@ from hocket.model.resources import SEATS
 from hocket.scheduler.core.attempts import (
     doubts,
     gang_ports,
+    holds,
     lifecycle,
     measuring,
     orders,
@@ -159,7 +161,8 @@ def _try(state: State, job_id: str) -> None:
     ticket = found.ticket
     placement = Placement(unpacked(ticket.servers), ticket.slots)
     if (number := _awaited(state, job, found, placement)) is not None:
-        state.put_job(job.with_recovered(found=replace(found, awaits=number)))
+        job = job.with_recovered(found=replace(found, awaits=number))
+        state.put_job(job if job.cancelled else replace(job, reason=holds.why_held(state, job)))
         if ticket.gang_port and placement.servers[0] < len(state.servers):
             gang_ports.keep(state, job.id, placement.servers[0])
     elif _fits(state, job, placement):
@@ -175,11 +178,14 @@ def _awaited(state: State, job: Job, found: Found, placement: Placement) -> int 
     """
     knows_enough = not job.spec.outlives_servers or placement.servers[0] in found.sightings
     may_go_ahead = _lives(found) and placement.slots and knows_enough
+    ends = (each.task.exit for each in found.sightings.values())
+    has_ended_well = all(end and end.is_success and not end.cut_short for end in ends)
+    awaits_the_fenced = has_ended_well or (found.is_late and not _lives(found))
     for number in placement.servers:
         if number >= len(state.servers):
             return number
         server, sighting = state.servers[number], found.sightings.get(number)
-        if found.is_late and server.gap and not (sighting or _lives(found)):
+        if awaits_the_fenced and server.gap and not sighting:
             return number
         if not server.unheard or (sighting and sighting.task.exit and server.address):
             continue

@@ -18,7 +18,7 @@ from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recovery import Gap
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.core.state.tickets import Submission, Ticket
+from hocket.scheduler.core.state.tickets import Submission, Ticket, unpacked
 
 _NEVER_SEEN = "a restore forgot it, and no server remembers running it"
 
@@ -30,6 +30,10 @@ def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
     if int(name) < gap.first_job or name in state.jobs:
         return None
     if not (is_new or ledger.recovery.lacks(int(name))):
+        return None
+    if not _fits_its_pool(state, ticket):
+        why = f"{state.server_name(ticket.server)} is now in a pool that it does not fit"
+        state.changes.notes.append(f"Job {name} cannot come back, since {why}.")
         return None
     ledger.recovery.note_revived(int(name))
     account = ledger.accounts.setdefault(ticket.user, Account())
@@ -43,6 +47,12 @@ def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
         array = state.put_job(replace(job, state="queued", array=progress))
         arrays.hold_for_restore(state, array)
     return arrays.recorded(state, ticket.job)
+
+
+def _fits_its_pool(state: State, ticket: Ticket) -> bool:
+    width = state.ledger.cluster.pool_of(ticket.server).accelerators_per_server
+    is_wide = len(unpacked(ticket.servers)) > 1 and ticket.slots
+    return len(ticket.slots) == width if is_wide else all(it < width for it in ticket.slots)
 
 
 def _as_submitted(state: State, ticket: Ticket, name: str) -> Job:

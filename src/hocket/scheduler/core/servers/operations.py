@@ -84,6 +84,7 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         raise Refused("conflict", f"{new.name} is a number, or already the name of a server")
     grown = layout.with_rack_for(cluster, new)
     pool = pools.named(cluster, new.pool)
+    replaced_machines.check_addition(state, pool.name)
     if former is not None and is_taken:
         server = state.servers[former]
         fence(state, commands.Fence(former, server.incarnation, "removed", server.silent_since_s))
@@ -101,7 +102,7 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     if pool_numbers.count(pool_numbers[-1]) == 1:  # its pool has had no planner
         state.ledger.generation += 1
     state.put_server(cluster.servers, added)
-    replaced_machines.note_addition(state)
+    replaced_machines.note_addition(state, pool.name)
     follow_servers(state)
     state.ledger.recovery.unlisted = tuple(
         n for n in state.ledger.recovery.unlisted if n != cluster.servers

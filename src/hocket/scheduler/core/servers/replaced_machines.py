@@ -11,7 +11,8 @@ does not match its mark is *superseded*, and releases and cancellations wait for
 
 A removal leaves a mark too. So a server that was removed and added again since the backup can be
 added once more, though its old number will never report. And the number of servers is a mark, so
-those that the backup lacks are awaited before their agents have called.
+those that the backup lacks are awaited before their agents have called. So is an added server's
+pool, since its jobs could not come back into another.
 """
 
 import re
@@ -63,9 +64,22 @@ def note_removal(state: State, number: int, is_removed: bool) -> None:
         state.ledger.revoked_ms = known | {name: known.get(name, 0) + 1}
 
 
-def note_addition(state: State) -> None:
-    known = state.ledger.revoked_ms
-    state.ledger.revoked_ms = known | {_COUNT: max(len(state.servers), known.get(_COUNT, 0))}
+def note_addition(state: State, pool: str) -> None:
+    known, name = state.ledger.revoked_ms, f"server-{len(state.servers) - 1}-pool"
+    marks = {_COUNT: max(len(state.servers), known.get(_COUNT, 0))}
+    marks[name] = (known.get(name, 0) // _A_MOVE + 1) * _A_MOVE + zlib.crc32(pool.encode())
+    state.ledger.revoked_ms = known | marks
+
+
+def check_addition(state: State, pool: str) -> None:
+    """A server that the backup lacks must return to its former pool."""
+    number = len(state.servers)
+    mark = state.ledger.revoked_ms.get(f"server-{number}-pool")
+    is_awaited = number in state.ledger.recovery.unlisted
+    if is_awaited and mark and mark % _A_MOVE != zlib.crc32(pool.encode()):
+        advice = "add the servers in their former order, and to their former pools"
+        why = f"this would be server {number}, which was not in the pool {pool} before the restore"
+        raise Refused("conflict", f"{why}; {advice}")
 
 
 def note_marks(state: State, names: Collection[str]) -> None:
