@@ -29,11 +29,17 @@ from hocket.scheduler.core.jobs import (
     forgotten_keys,
     history,
     job_control,
-    keys_at_hand,
     revocations,
     updates,
 )
-from hocket.scheduler.core.recovery import adoption, cancelling, releases, reports, restoring
+from hocket.scheduler.core.recovery import (
+    adoption,
+    cancelling,
+    releases,
+    reports,
+    restoring,
+    unopened_tickets,
+)
 from hocket.scheduler.core.servers import (
     cluster_pieces,
     in_bulk,
@@ -126,7 +132,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.TrustKeys: forgotten_keys.trust,
     commands.TrustMachines: replaced_machines.trust,
     commands.KeptRevocations: replaced_machines.note_witness,
-    commands.KeysAtHand: keys_at_hand.note,
+    commands.KeysAtHand: unopened_tickets.note_keys,
     commands.Bootstrap: operations.bootstrap,
     commands.ClusterPiece: cluster_pieces.add,
     commands.Drain: operations.drain,

@@ -4,15 +4,13 @@ from msgspec.structs import replace
 
 from hocket.model.arrays import id_order
 from hocket.scheduler.core.attempts import holds
-from hocket.scheduler.core.recovery import unopened_tickets
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import KeysAtHand
 from hocket.scheduler.core.state.state import State
 
 
 def note(state: State, command: KeysAtHand) -> None:
-    former, state.ledger.keys = state.ledger.keys, command.names
-    unopened_tickets.note_keys(state, former)
+    state.ledger.keys = command.names
     held = [job for job in state.by_state["held"].values() if "key" in job.holds]
     for job in sorted(held, key=lambda job: id_order(job.id)):
         if not elements.lacking_key(state, job):

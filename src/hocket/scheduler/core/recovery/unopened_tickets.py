@@ -8,9 +8,9 @@ are of. That is enough to keep those jobs from ending, and from being released.
 from msgspec.structs import replace
 
 from hocket.scheduler.core.attempts import doubts, holds, standby
-from hocket.scheduler.core.jobs import arrays
+from hocket.scheduler.core.jobs import arrays, keys_at_hand
 from hocket.scheduler.core.servers import presence
-from hocket.scheduler.core.state.commands import Reported
+from hocket.scheduler.core.state.commands import KeysAtHand, Reported
 from hocket.scheduler.core.state.recovery import Gap, Unopened
 from hocket.scheduler.core.state.state import State
 
@@ -35,10 +35,10 @@ def note(state: State, command: Reported, gap: Gap) -> None:
             state.put_job(replace(job, reason=holds.why_held(state, job)) if is_waiting else job)
 
 
-def note_keys(state: State, former: tuple[str, ...]) -> None:
-    """The keys at hand have changed. One that has served, and is gone again, is needed no more."""
-    recovery, at_hand = state.ledger.recovery, set(state.ledger.keys)
-    gone = set(former) - at_hand
+def note_keys(state: State, command: KeysAtHand) -> None:
+    """A key that has served, and is gone again, is needed no more."""
+    recovery, gone = state.ledger.recovery, set(state.ledger.keys) - set(command.names)
+    keys_at_hand.note(state, command)
     if not recovery.ticket_keys:
         return
     for number in range(len(state.servers)):
