@@ -1,5 +1,6 @@
 """The entry point, which gathers every command under `hocket` and prints failures as sentences."""
 
+import signal
 import sys
 from collections.abc import Sequence
 from importlib import import_module
@@ -154,7 +155,9 @@ def run(arguments: Sequence[str]) -> int:
         return _fail(str(error), error.exit_code)
     except OSError as error:
         return _fail(f"{error.filename}: {error.strerror}" if error.filename else str(error), 1)
-    except click.Abort:
+    except click.Abort as abort:
+        if abort.__cause__:  # it was no question that ended it, so anything may have been done
+            return 128 + signal.SIGINT
         return _fail("nothing was done", 1)
 
 

@@ -38,6 +38,14 @@ class OutcomeUnknown(HocketError):
         self.key = key
 
 
+class SubmissionInterrupted(KeyboardInterrupt):
+    """The job may have been made, under this key."""
+
+    def __init__(self, key: str) -> None:
+        super().__init__()
+        self.key = key
+
+
 class StepLost(HocketError):
     """The rest of a step's output, and how it ended, cannot be had. It does not outlive its job."""
 
@@ -55,9 +63,9 @@ def naming_the_key() -> Iterator[None]:
     """For a submission by a command that takes no key, and so cannot send it again."""
     try:
         yield
-    except OutcomeUnknown as error:
+    except (OutcomeUnknown, SubmissionInterrupted) as error:
         advice = f"if it makes a job, `hocket jobs --all --key {error.key}` shows that"
-        raise OutcomeUnknown(f"{error}; {advice}", error.key) from None
+        raise OutcomeUnknown(f"{str(error) or 'interrupted'}; {advice}", error.key) from None
 
 
 @contextmanager
