@@ -57,6 +57,13 @@ def test_no_task_waits_for_one_that_has_gone(client: Client, mishap, said, code)
 
 
 @needs_mpi
+@pytest.mark.parametrize("mishap", ["abort", "leave"])
+def test_nor_for_one_whose_shell_outlives_its_program(client: Client, mishap) -> None:
+    lines = run(client, f"srun --mpi=pmix -n2 sh -c '{PROGRAM} {mishap}; sleep 600' || echo $?")
+    assert lines[-1] == "137" and any("without MPI_Finalize" in line for line in lines), lines
+
+
+@needs_mpi
 def test_tasks_that_use_no_mpi_end_as_they_like(client: Client) -> None:
     waits = "until [ -e ended ]; do sleep 0.1; done; sleep 0.5; echo outlived"
     task = f"if [ $SLURM_PROCID = 0 ]; then {waits}; else touch ended; exit 3; fi"

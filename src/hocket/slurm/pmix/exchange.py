@@ -9,7 +9,16 @@ import zlib
 from collections import defaultdict, deque
 from collections.abc import Iterator
 
-from hocket.slurm.pmix.messages import Fence, Fetch, FromServer, Joined, Left, Reply, ToServer
+from hocket.slurm.pmix.messages import (
+    Deserted,
+    Fence,
+    Fetch,
+    FromServer,
+    Joined,
+    Left,
+    Reply,
+    ToServer,
+)
 
 Letter = tuple[int, ToServer | None]  # for a node's server; none ends it
 
@@ -40,6 +49,8 @@ class Exchange:
                 self.has_joined = True
             case Left():
                 yield from self._note_leaving(node, message)
+            case Deserted(rank) if len(self.node_of) > 1 and self._unfinished is None:
+                self._unfinished = rank
             case Fence():
                 yield from self._add_to_fence(node, message)
             case Fetch(_, rank) if rank in self.node_of and self.running[self.node_of[rank]]:

@@ -18,6 +18,7 @@ NAME = "libpmix.so.2"
 
 _SUCCESS, _NOT_FOUND, _NOT_SUPPORTED, _DONE_AT_ONCE = 0, -46, -47, -157
 _BOOL, _STRING, _UINT16, _UINT32, _INFO, _ARRAY, _RANK = 1, 3, 13, 14, 24, 39, 40
+_LOST_CONNECTION = -61, -103  # since version 4, and in version 3
 _WILDCARD = 2**32 - 2
 _MOST_CALLBACKS = 64  # room for the table of any version
 
@@ -28,6 +29,9 @@ class Host(Protocol):
     def joined(self, rank: int) -> None: ...
 
     def finalized(self, rank: int) -> None: ...
+
+    def deserted(self, rank: int) -> None:
+        """Its program has aborted, or is gone without having finalized."""
 
     def fence(self, ranks: tuple[int, ...], data: bytes, answer: Answer) -> None: ...
 
@@ -72,6 +76,11 @@ _OnFence = CFUNCTYPE(
     c_int, _Procs, c_size_t, c_void_p, c_size_t, c_void_p, c_size_t, _Deliver, c_void_p
 )
 _OnFetch = CFUNCTYPE(c_int, _Procs, c_void_p, c_size_t, _Deliver, c_void_p)
+_Handled = CFUNCTYPE(None, c_int, c_void_p, c_size_t, c_void_p, c_void_p, c_void_p)
+_OnEvent = CFUNCTYPE(
+    None, c_size_t, c_int, _Procs, c_void_p, c_size_t, c_void_p, c_size_t, _Handled, c_void_p
+)
+_Registered = CFUNCTYPE(None, c_int, c_size_t, c_void_p)
 
 
 class Library:
@@ -93,13 +102,20 @@ class Library:
         self._callbacks = (
             _OnClient(partial(self._on_client, host.joined)),
             _OnClient(partial(self._on_client, host.finalized)),
-            _OnAbort(lambda *arguments: _acknowledge(*arguments[-2:])),  # the task then exits
+            _OnAbort(lambda proc, *rest: self._on_client(host.deserted, proc, 0, *rest[-2:])),
             _OnFence(self._on_fence),
             _OnFetch(self._on_fetch),
         )
         table = (c_void_p * _MOST_CALLBACKS)(*(ctypes.cast(it, c_void_p) for it in self._callbacks))
         settings = _infos(_text("srvr.tmpdir", folder), _text("hname", hostname))
         self._call("server_init", table, settings, c_size_t(len(settings)))
+        self._lost = _OnEvent(self._on_lost)
+        self._registered = _Registered(lambda status, *_: self._statuses.put(status))
+        codes = (c_int * len(_LOST_CONNECTION))(*_LOST_CONNECTION)
+        self._pmix.PMIx_Register_event_handler(
+            codes, c_size_t(len(codes)), None, c_size_t(0), self._lost, self._registered, None
+        )
+        self._checked("Register_event_handler", self._statuses.get())
 
     def register(self, hosts: list[str], ranks: list[list[int]], node: int) -> None:
         own, size = ranks[node], sum(map(len, ranks))
@@ -161,6 +177,12 @@ class Library:
     ) -> int:
         tell(proc[0].rank)
         return _acknowledge(done, context)
+
+    def _on_lost(self, _: int, __: int, proc: Any, *arguments: Any) -> None:
+        if proc and proc[0].namespace == self._namespace:
+            self._host.deserted(proc[0].rank)
+        handled, context = arguments[-2:]
+        handled(_SUCCESS, None, 0, None, None, context)
 
     def _on_fence(self, procs: Any, count: int, *arguments: Any) -> int:
         _, _, data, size, deliver, context = arguments

@@ -39,6 +39,12 @@ class Left(Struct, frozen=True, tag=True):
     has_finalized: bool
 
 
+class Deserted(Struct, frozen=True, tag=True):
+    """A task's MPI program has ended without finalizing, though the task itself may go on."""
+
+    rank: int
+
+
 class Fence(Struct, frozen=True, tag=True):
     """A server's part of a collective. Its `Reply` has all the parts, joined."""
 
@@ -60,7 +66,7 @@ class Reply(Struct, frozen=True, tag=True):
 
 
 ToServer = Setup | Exited | Fetch | Reply
-FromServer = Ready | Failed | Joined | Left | Fence | Fetch | Reply
+FromServer = Ready | Failed | Joined | Left | Deserted | Fence | Fetch | Reply
 
 TO_SERVER = json.Decoder[ToServer](ToServer)
 FROM_SERVER = json.Decoder[FromServer](FromServer)

@@ -20,6 +20,7 @@ from hocket.slurm.pmix.messages import TO_SERVER, FromServer, Setup, ToServer, l
 
 # Shared memory needs the same version in a task's container, and packed maps are no strings.
 SETTINGS = {"PMIX_MCA_gds": "hash", "PMIX_MCA_preg": "^compress"}
+OWN_EXIT_S = 2.0  # for a task to follow its program, so that the step has that exit code
 
 
 class Server:
@@ -49,6 +50,11 @@ class Server:
 
     def finalized(self, rank: int) -> None:
         self._finalized.add(rank)
+
+    def deserted(self, rank: int) -> None:
+        timer = threading.Timer(OWN_EXIT_S, self._outbox.put, [messages.Deserted(rank)])
+        timer.daemon = True
+        timer.start()
 
     def fence(self, ranks: tuple[int, ...], data: bytes, answer: Answer) -> None:
         self._awaited[request := next(self._numbers)] = answer
