@@ -231,6 +231,8 @@ class Agent:
                 self._group.create_task(self._health_check.remind(self._handle))
             if self._use:
                 self._group.create_task(self._use.run())
+            if self._stalls:
+                self._group.create_task(self._watch_for_stalls())
             try:
                 await self._stay_connected()
             finally:
@@ -326,7 +328,6 @@ class Agent:
         while not self._has_lapsed(connection):
             if connection.heard:
                 connection.heard, asked_s = False, time.monotonic()
-            self._look_for_stalls()
             loops = self._reporting.loops(self.state.launches, self._measure)
             seen = self._network.flows() if self._network else ()
             flows = filter(is_sendable, self._reporting.flows(seen, time.monotonic()))
@@ -379,11 +380,18 @@ class Agent:
                 return replace(status, consumed=consumed)
         return status
 
+    async def _watch_for_stalls(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(PING_EVERY_S)
+            self._look_for_stalls()
+
     def _look_for_stalls(self) -> None:
+        """It also looks with no scheduler, or it would miss the pauses of that time."""
         news: Sequence[Event] = ()
-        if self._stalls and self.state.registered and not self._is_homeless:
+        is_connected = self.state.registered and not self._is_homeless
+        if self._stalls and (is_connected or self.state.launches):  # a new agent has no orders
             with contained("look for stalls"):
-                news = self._stalls.look(self.state.launches, time.monotonic())
+                news = self._stalls.look(self.state.launches, time.monotonic(), is_connected)
         for event in news:
             self._handle(event)
 

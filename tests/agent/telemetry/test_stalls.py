@@ -30,7 +30,7 @@ class Server:
         self._table, self._entry = table, LaunchEntry("1", 1, [0], 7, None)
         self._memory = bytearray(CHANNEL_BYTES)
         self._loops = self.said_looped = 0
-        self.saves = False
+        self.saves, self.is_connected = False, True
         self.processes: set[int] = set()
         self._now_s = 0.0
         self.restart_agent()
@@ -54,10 +54,10 @@ class Server:
     def keep_stall_note(self, name: TaskId, note: StallNote) -> None:
         self._table.keep_stall_note(self._entry, note)
 
-    def loop(self, times: int = 20) -> list[float]:
+    def loop(self, times: int = 20, compute_ms: float = 90.0) -> list[float]:
         for _ in range(times):
             self._loops += 1
-            loop = Loop(self._loops, 1, 0.0, 90.0, 0.0, 10.0, 0.0, 0, 0.0)
+            loop = Loop(self._loops, 1, 0.0, compute_ms, 0.0, 10.0, 0.0, 0, 0.0)
             write_loop(ring_of(self._memory), loop)
         return self.wait(2)
 
@@ -76,7 +76,7 @@ class Server:
         said: list[TaskStalled] = []
         for _ in range(seconds // 2):
             self._now_s += 2
-            said += self._stalls.look([self.launch], self._now_s)
+            said += self._stalls.look([self.launch], self._now_s, self.is_connected)
             for reading in (*self._stalls._loading.values(), *self._stalls._gates.values()):
                 if reading._reader:
                     reading._reader.join()
@@ -172,6 +172,32 @@ def test_the_longest_pause_sets_the_limit_for_the_next_agent_too(server: Server)
     server.restart_agent()
     assert server.wait(120) == []
     assert server.wait(2) == [120]
+
+
+@pytest.mark.parametrize("traffic", [None, Progress(7, is_habit=True)])
+def test_a_pause_is_learned_whole_while_the_scheduler_is_away(server: Server, traffic) -> None:
+    def advance() -> list[float]:
+        server.traffic = traffic and traffic._replace(token=server.traffic.token + 1)
+        return server.wait(2) if traffic else server.loop()
+
+    server.traffic = traffic
+    assert advance() + server.wait(10) == []
+    server.is_connected = False
+    assert server.wait(88) + advance() == []
+    assert not any(advance() for _ in range(300))  # a long outage, which is no pause
+    server.is_connected = True
+    assert advance() + server.wait(400) == []
+    assert server.wait(2) == [400]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_pause_that_no_agent_saw_is_learned_from_the_gate(server: Server, restarts) -> None:
+    assert server.loop() + server.wait(10) == []
+    server.look_away(3600)
+    if restarts:
+        server.restart_agent()
+    assert server.loop(1, compute_ms=99_990.0) + server.wait(400) == []
+    assert server.wait(2) == [400]
 
 
 @pytest.mark.parametrize("traffic", [None, Progress(7, is_habit=True)])

@@ -72,6 +72,14 @@ def tapped_progress(channel: bytes, by_traffic: Progress | None, now_s: float) -
     return Progress(token + transfers, is_habit, transfers)
 
 
+def longest_loop_s(channel: bytes) -> float:
+    """Of the recent loops that the gates have recorded, but for the first, which has start-up."""
+    starts = range(RING_OFFSET, RING_OFFSET + RINGS * RING_BYTES, LOOP_BYTES)
+    loops = filter(None, (unpack_loop(channel[at : at + LOOP_BYTES]) for at in starts))
+    times_ms = (it.compute_ms + it.hold_ms + it.burst_ms for it in loops if it.number)
+    return min(max(times_ms, default=0.0), _LARGEST) / 1000
+
+
 def _is_habit(rings: bytes) -> bool:
     numbers = memoryview(rings).cast("d")[:: LOOP_BYTES // struct.calcsize("d")]
     return max(numbers) >= LOOPS_TO_A_HABIT

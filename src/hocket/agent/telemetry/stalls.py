@@ -4,6 +4,9 @@ A stall is seen on the spot and reported, and is never inferred from reports tha
 counts only while the agent is running and connected. So a task that waits for a network that is
 down is not blamed, and has its full time again once the network is back and TCP has tried again.
 
+A pause is another matter: it is learned whole, whoever was away meanwhile. One that is learned too
+long only delays a verdict, and one that is learned too short ends a sound job.
+
 What has been seen is noted in the launch table, so the next agent counts on from there.
 """
 
@@ -17,7 +20,7 @@ from typing import Protocol
 from hocket.agent.core.events import TaskId, TaskLooped, TaskStalled
 from hocket.agent.shim.launch_table import StallNote
 from hocket.agent.telemetry.loading import Loading, Received
-from hocket.agent.telemetry.loops import Progress, gate_progress, tapped_progress
+from hocket.agent.telemetry.loops import Progress, gate_progress, longest_loop_s, tapped_progress
 from hocket.agent.telemetry.still_gate import Doing, StillGate
 from hocket.agent.timeouts import ABSENCE_S, TCP_BACKOFF_S
 from hocket.model.messages import PING_EVERY_S, Launch
@@ -57,7 +60,9 @@ class Watch:
         self._least_s, self._first_s = least_s, first_s
         self._token = note.token if note else None
         self._moved_s = note and since_s - note.quiet_s  # none at first, so start-up is no pause
-        self._looked_s = since_s
+        self._paused_s = self._moved_s  # when it last did move, where `_moved_s` is also put off
+        self._looked_s = self._judged_s = since_s
+        self._was_blind = note is not None  # since it last moved
 
     def note(self, has_gate: bool, transfers: int) -> StallNote | None:
         """What the next agent needs to go on watching. That agent counts traffic from 0."""
@@ -66,24 +71,39 @@ class Watch:
         token, quiet_s = self._token if has_gate else transfers, self._looked_s - self._moved_s
         return StallNote(token, quiet_s, self.longest_pause_s, self.stalled_s)
 
-    def look(self, progress: Progress | None, now_s: float) -> None:
-        """Takes in the task's progress. A look with none counts as time when nobody watched."""
-        if self._moved_s is not None and (not progress or now_s - self._looked_s > ABSENCE_S):
-            self._moved_s = now_s
-        self._looked_s = now_s
+    def look(
+        self, progress: Progress | None, now_s: float, recorded_s: Callable[[], float]
+    ) -> None:
+        """Takes in the task's progress. With none, it is busy in another way or cannot be seen.
+
+        `recorded_s` gives the longest pause that the task itself has recorded.
+        """
+        is_back = now_s - self._looked_s > ABSENCE_S
+        seen_until_s, self._looked_s = self._looked_s if is_back else now_s, now_s
+        self._was_blind |= is_back
         if progress is None:
-            self.stalled_s = 0.0
-            return
-        quiet_s = 0.0 if self._moved_s is None else now_s - self._moved_s
+            self.excuse(now_s)
+            self._paused_s, self.stalled_s = self._moved_s, 0.0
+        elif progress.token != self._token:
+            is_start_up = self._first_s and not (self._token or self.longest_pause_s)
+            since_s = seen_until_s if is_start_up or self._paused_s is None else self._paused_s
+            if progress.is_habit:
+                pauses_s = seen_until_s - since_s, recorded_s() if self._was_blind else 0.0
+                self.longest_pause_s = max(self.longest_pause_s, *pauses_s, PING_EVERY_S)
+            self._token, self.stalled_s, self._was_blind = progress.token, 0.0, False
+            self._moved_s = self._paused_s = now_s
+
+    def excuse(self, now_s: float) -> None:
+        """It gets its full time again."""
+        self._moved_s = None if self._moved_s is None else now_s
+
+    def judge(self, now_s: float) -> None:
+        if now_s - self._judged_s > ABSENCE_S:
+            self.excuse(now_s)
+        self._judged_s = now_s
         limit_s = max(self._least_s, TIMES_LONGEST_PAUSE * self.longest_pause_s)
         limit_s = limit_s if self.longest_pause_s else self._first_s
-        if progress.token != self._token:
-            is_start_up = self._first_s and not (self._token or self.longest_pause_s)
-            self._token, self._moved_s, self.stalled_s = progress.token, now_s, 0.0
-            if progress.is_habit:
-                pause_s = 0.0 if is_start_up else quiet_s
-                self.longest_pause_s = max(self.longest_pause_s, pause_s, PING_EVERY_S)
-        elif limit_s and quiet_s > limit_s:
+        if limit_s and self._moved_s is not None and now_s - self._moved_s > limit_s:
             self.stalled_s = limit_s
 
 
@@ -110,12 +130,14 @@ class Stalls:
         """The network may have been down since then."""
         self._cut_s = since_s if self._cut_s is None else self._cut_s
 
-    def look(self, launches: Iterable[Launch], now_s: float) -> list[TaskLooped | TaskStalled]:
+    def look(
+        self, launches: Iterable[Launch], now_s: float, is_connected: bool = True
+    ) -> list[TaskLooped | TaskStalled]:
         """Looks at every task, and returns those that have begun to loop, stalled or resumed."""
         watches, self._watches, news = self._watches, {}, list[TaskLooped | TaskStalled]()
         loading, self._loading = self._loading, {}
         self._gates = {name: it for name, it in self._gates.items() if name in watches}
-        if self._cut_s is not None:
+        if self._cut_s is not None and is_connected:
             self._excused_until_s = now_s + min(now_s - self._cut_s, TCP_BACKOFF_S)
             self._cut_s = None
         for launch in launches:
@@ -130,13 +152,16 @@ class Stalls:
                 launch.first_loops_within_s,
             )
             stalled_s, had_looped = watch.stalled_s, name in watches and watch.longest_pause_s
-            may_await_tcp = now_s < self._excused_until_s and not stalled_s
-            is_busy = may_await_tcp or self._tasks.is_saving(name)
+            is_busy = self._tasks.is_saving(name)
             if progress and launch.first_loops_within_s and not watch.longest_pause_s:
                 pids = partial(self._tasks.pids, name)
                 self._loading[name] = loading.get(name) or Loading(pids, self._received)
                 is_busy |= self._loading[name].has_advanced()
-            watch.look(None if is_busy else progress, now_s)
+            watch.look(None if is_busy else progress, now_s, partial(self._recorded_s, name))
+            if now_s < self._excused_until_s:
+                watch.excuse(now_s)
+            if is_connected:
+                watch.judge(now_s)
             if watch.longest_pause_s and not had_looped:
                 news.append(TaskLooped(name, ungated=not has_gate))
             if progress and (note := watch.note(has_gate, progress.transfers)):
@@ -145,6 +170,9 @@ class Stalls:
                 log.info("Saw that %s %s.", name, "has stalled" if watch.stalled_s else "goes on")
                 news.append(TaskStalled(name, watch.stalled_s))
         return news
+
+    def _recorded_s(self, name: TaskId) -> float:
+        return longest_loop_s(self._tasks.gate_file(name) or b"")
 
     def _progress(self, name: TaskId, launch: Launch) -> tuple[Progress | None, bool]:
         """None if it cannot be seen. Also says whether the gate shows it."""
