@@ -132,7 +132,7 @@ format: setup
 	$(BIN)/ruff format
 	$(BIN)/ruff check --fix
 
-# The state machine of release 0.4, by which its logs are read. It needs the repository's history.
+# The state machines of earlier releases, by which their logs are read. It needs the repository's history.
 packed-release: .venv/ready
 	$(BIN)/python tools/pack_release.py
 
