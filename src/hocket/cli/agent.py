@@ -165,7 +165,7 @@ def agent(
         health_check=HealthCheck(_words(health_check), health_every, health_timeout),
         ramp_up_s=ramp_up,
         hooks=HookCommands(
-            hook_words(prolog, "prolog"), hook_words(epilog, "epilog"), hook_timeout
+            hook_words(prolog, "prolog"), hook_words(epilog, "epilog"), hook_timeout, found.folder
         ),
     )
     start_logging(Identity.server(settings.server))

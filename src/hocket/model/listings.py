@@ -78,6 +78,7 @@ class RowQuery(Input, frozen=True):
     name: Line | None = None
     job: Annotated[int, Meta(ge=0, le=2**62)] | None = None  # only this job or array
     before: Annotated[int, Meta(ge=0, le=2**62)] | None = None  # only those with lower numbers
+    server: Index | None = None  # only those that have a task there, all on one page
 
 
 class JobRow(JobSummary, frozen=True, omit_defaults=True, gc=False):

@@ -194,7 +194,10 @@ class Site(Struct, frozen=True):
         return Identity.parse(files[0].stem).number
 
     def person(self, name: str | None = None) -> Identity:
-        """Whom a client speaks as: the person named, else $HOCKET_USER, else the folder's own."""
+        """Whom a client speaks as: the person named, else $HOCKET_USER, else the folder's own.
+
+        In a hook on a server that has no person's credentials, it is that server.
+        """
         people = [
             Identity.parse(file.stem)
             for role in ("operator", "user")
@@ -211,6 +214,10 @@ class Site(Struct, frozen=True):
             )
         if found := [each for each in people if not name or each.name == name]:
             return found[0]
+        if not name and "SLURM_SCRIPT_CONTEXT" in os.environ:
+            server = f"server-{os.environ.get('HOCKET_SERVER')}"
+            if Identity.is_valid(server) and self.credentials_file(Identity.parse(server)).exists():
+                return Identity.parse(server)
         raise BadFile(
             f"{self.credentials_folder}: no credentials for {name or 'any user'}; "
             "an operator makes them with `hocket issue user NAME`"

@@ -1,6 +1,9 @@
 """Servers in Slurm's words, for `sinfo` and `scontrol show node`."""
 
+import os
+import socket
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -9,6 +12,7 @@ from hocket.client import Client
 from hocket.model import hostlist, routes
 from hocket.model.api import ServerView
 from hocket.model.calendar_api import ReservationView
+from hocket.model.errors import HocketError
 from hocket.model.listings import MOST_HOSTS, GroupQuery, ServerGroup
 from hocket.model.pool import PoolView
 
@@ -152,6 +156,19 @@ def nodes_of(
                 own.append(Node(it.first, pool, is_default, it.set_aside, it.count, it.hosts))
         nodes += sorted(own, key=lambda node: node.server.server)
     return nodes, answer.pools
+
+
+def servers_named(client: Client, hosts: Collection[str]) -> list[ServerView]:
+    """Each by its name or address. This machine is also `localhost`, or its host name."""
+    whole = socket.gethostname()
+    own = [*filter(None, [os.environ.get("SLURMD_NODENAME")]), whole, whole.partition(".")[0]]
+    meanings = {it: [it, *own] if it in ("localhost", *own) else [it] for it in hosts}
+    nodes = nodes_of(client, GroupQuery(), {*chain.from_iterable(meanings.values())})[0]
+    known = {name: it.server for it in nodes for name in (it.server.address, it.server.name)}
+    found = {host: next(filter(None, map(known.get, own)), None) for host, own in meanings.items()}
+    if unknown := [host for host, server in found.items() if not server]:
+        raise HocketError(f"there is no node {min(unknown)}")
+    return list({it.server: it for it in found.values() if it}.values())
 
 
 def _members(group: ServerGroup, hosts: Collection[str] | None) -> Iterator[ServerView]:

@@ -1,6 +1,7 @@
 """Which jobs the options of `squeue`, `scancel` and `sacct` select."""
 
 import getpass
+import os
 import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from itertools import groupby, product
@@ -87,10 +88,10 @@ def selected(
     return _filtered([jobs[job] for job in sorted(jobs, key=id_order)], wanted)
 
 
-def selected_rows(client: Client, options: Options) -> list[JobSummary]:
+def selected_rows(client: Client, options: Options, server: int | None = None) -> list[JobSummary]:
     """Likewise of unfinished jobs, `with_waiting_elements_joined`. No element may be named."""
     wanted, found = _wanted(client, options, ()), list[JobSummary]()
-    query = RowQuery(pending=wanted.get("states") == ["PENDING"])
+    query = RowQuery(pending=wanted.get("states") == ["PENDING"], server=server)
     if "jobs" in wanted:
         for job in _statuses(client, named := job_ids([options["jobs"]])):
             own = _parts(job, named) or [job]
@@ -122,8 +123,10 @@ def _wanted(client: Client, options: Options, whole: Collection[str]) -> dict[st
         wanted[name] = [value for value in values if value]
         if not wanted[name]:  # as from a variable that is not set
             raise HocketError(f"--{name} is empty")
-    if "user" in wanted or "me" in options:
-        wanted["user"] = _users(client, wanted.get("user", []), "me" in options)
+    if ("user" in wanted or "me" in options) and (
+        users := _users(client, wanted.pop("user", []), "me" in options)
+    ):
+        wanted["user"] = users
     if "states" in wanted:
         wanted["states"] = list(states_named(options["states"]))
     if "qos" in wanted:
@@ -154,9 +157,13 @@ def with_waiting_elements_joined(jobs: list[JobSummary]) -> Iterator[JobSummary]
 def _users(client: Client, names: list[str], is_me: bool) -> list[str]:
     """`-u $USER` means the caller, even if Hocket knows them by another name.
 
-    To an operator it means another user, if the site has jobs under that name.
+    To an operator it means another user, if the site has jobs under that name. To a hook it
+    means everyone, which is given as none, if the agent runs all jobs under its own account.
     """
     caller, login = client.whoami(), getpass.getuser()
+    if caller.server:
+        is_everyone = is_me or (login in names and login == os.environ.get("SLURM_JOB_USER"))
+        return [] if is_everyone else names
     if login in names and not (caller.operator and has_jobs(client, login)):
         names = [caller.name if name == login else name for name in names]
     return list(dict.fromkeys(names + [caller.name] * is_me))

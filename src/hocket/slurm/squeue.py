@@ -14,6 +14,7 @@ from hocket.model.errors import HocketError
 from hocket.slurm import job_words as words
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.columns import Field, Layout
+from hocket.slurm.nodes import servers_named
 from hocket.slurm.options import Options
 from hocket.slurm.other_tables import SQUEUE
 from hocket.slurm.selection import (
@@ -86,6 +87,7 @@ def _print_json(jobs: list[JobSummary], options: Options, estimates: Mapping[str
 
 
 def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary]:
+    there = servers_named(client, hosts_in(options["nodelist"])) if "nodelist" in options else None
     query, since_s = JobQuery(nodes=with_nodes or "nodelist" in options), time.time() - RECENT_S
     ended = states_named(",".join(filter(None, options["states"].split(","))) or ACTIVE) - set(
         ACTIVE.split(",")
@@ -97,14 +99,14 @@ def _jobs(client: Client, options: Options, with_nodes: bool) -> list[JobSummary
         rows = with_waiting_elements_joined(selected(client, options, query))
         jobs = [_with_its_limit(client, row) for row in rows]
     else:
-        jobs = selected_rows(client, options)
+        jobs = selected_rows(client, options, there[0].server if there and not there[1:] else None)
     if not jobs and "jobs" in options and len(ids := job_ids([options["jobs"]])) == 1:
         finished_s = client.status(ids[0]).finished_s
         if finished_s and finished_s < since_s:  # scripts poll until Slurm has forgotten their job
             raise HocketError(f"Invalid job id specified: job {ids[0]} has ended, so ask sacct")
-    hosts = set(hosts_in(options["nodelist"])) if "nodelist" in options else None
-    if hosts is None:
+    if there is None:
         return jobs
+    hosts = {name for it in there for name in (it.address, it.name)}
     return [job for job in jobs if job.nodes and not hosts.isdisjoint(hostlist.expand(job.nodes))]
 
 

@@ -44,6 +44,7 @@ class HookCommands:
     prolog: Sequence[str] = ()
     epilog: Sequence[str] = ()
     timeout_s: float = 300.0
+    site: Path | None = None  # where their commands find the scheduler, unless the agent is told
 
 
 class HookRunner:
@@ -112,6 +113,7 @@ class HookRunner:
         if variables is None or not (command := getattr(self._commands, hook)):
             os.write(result, b"0")
             return
+        site = {"HOCKET_SITE": str(self._commands.site)} if self._commands.site else {}
         with output.open("wb") as printed:
             subprocess.run(
                 ["sh", "-c", _PARENT, hook, f"{self._commands.timeout_s:f}", *command],
@@ -119,7 +121,7 @@ class HookRunner:
                 stdout=printed,
                 stderr=subprocess.DEVNULL,
                 cwd="/",
-                env={**os.environ, **variables, "SLURM_SCRIPT_CONTEXT": f"{hook}_slurmd"},
+                env={**site, **os.environ, **variables, "SLURM_SCRIPT_CONTEXT": f"{hook}_slurmd"},
                 start_new_session=True,
             )
 

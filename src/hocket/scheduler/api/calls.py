@@ -73,6 +73,9 @@ class Call(Generic[Takes]):
         return self.caller.role == "operator"
 
     def may_touch(self, job: Job) -> bool:
+        if self.caller.role == "server":  # which has only routes that read
+            placement = job.latest.placement
+            return bool(placement and self.caller.number in placement.servers)
         return job.user == self.caller.name or self.is_operator
 
     async def job(self, job_id: str | None = None) -> Job:
@@ -80,7 +83,8 @@ class Call(Generic[Takes]):
         await self.replica.read()
         job = await recall.find(self.replica.history, job_id or self.path["job"])
         if not self.may_touch(job):
-            raise Refused("forbidden", f"job {job.id} is another user's")
+            why = "another user's" if self.caller.is_person else "not on this server"
+            raise Refused("forbidden", f"job {job.id} is {why}")
         return job
 
     async def single_job(self) -> Job:

@@ -62,6 +62,8 @@ def _whose(call: Call[api.JobQuery] | Call[RowQuery], asked: str | None) -> str 
 async def list_rows(call: Call[RowQuery]) -> JobRows:
     """An array's rows are all on one page."""
     query, rows, found = call.input, call.indexes.rows, list[JobRow]()
+    if query.server is not None or not call.caller.is_person:
+        return JobRows(await _rows_on_a_server(call), None)
     user, kinds = _whose(call, query.user), kinds_in("pending" if query.pending else "active")
     state = await call.replica.read()
     rows.renew_some(0)  # so that it keeps those that are made here
@@ -84,6 +86,25 @@ async def list_rows(call: Call[RowQuery]) -> JobRows:
             if len(found) >= MOST_ROWS:
                 return JobRows(found, number)
     return JobRows(found, None)
+
+
+async def _rows_on_a_server(call: Call[RowQuery]) -> list[JobRow]:
+    query, caller = call.input, call.caller
+    if not caller.is_person and query.server != caller.number:
+        advice = "name it, as in `squeue -w $SLURMD_NODENAME`"
+        raise Refused("forbidden", f"a hook sees only its own server's running jobs; {advice}")
+    user = _whose(call, query.user) if caller.is_person else query.user
+    state = await call.replica.read()
+    tasks = state.servers[call.server_named(str(query.server))].tasks
+    jobs = filter(None, map(state.jobs.get, sorted({it.job for it in tasks}, key=id_order)[::-1]))
+    return [
+        row
+        for job in jobs
+        if user in (None, job.user) and not job.is_finished
+        if query.job in (None, number := int(split_id(job.id)[0]))
+        if query.before is None or number < query.before
+        for row in call.indexes.rows.of(job, query.pending, query.name)
+    ]
 
 
 def with_use(uses: JobUses, job: api.JobSummary) -> api.JobSummary:

@@ -177,7 +177,7 @@ class _Server:
 
     async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
         """Handles a request within one overall time limit, besides those of its several steps."""
-        credential = self._authenticate(request)
+        credential = self._authenticate(request, may_be_a_server=route in routes.FOR_HOOKS)
         self._check_not_halted("unavailable")
         self._services.replica.check_caught_up()
         try:
@@ -241,7 +241,7 @@ class _Server:
     def _admits(self, credential: Credential) -> bool:
         return self._services.authenticator.admits(credential, self._services.replica.clock())
 
-    def _authenticate(self, request: web.Request) -> Credential:
+    def _authenticate(self, request: web.Request, may_be_a_server: bool = False) -> Credential:
         credential = request[_CREDENTIAL]
         if credential is None and "Origin" in request.headers:
             raise Refused("unauthenticated", "a web page must show a token")
@@ -249,7 +249,10 @@ class _Server:
             raise Refused("unauthenticated", "show a certificate or a token")
         if not self._admits(credential):
             raise Refused("unauthenticated", "these credentials have expired or been revoked")
-        if not credential.identity.is_person:
+        if not (
+            credential.identity.is_person
+            or (may_be_a_server and credential.identity.role == "server")
+        ):
             raise Refused("forbidden", f"the API is for people, not for {credential.identity}")
         return credential
 
