@@ -5,9 +5,8 @@ from msgspec.structs import replace
 
 from hocket.agent.core.events import BeginHooks, HookEnded, RunEpilog, TaskId
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts.holds import MOST_FAILED_PROLOGS
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
+from hocket.scheduler.core.state.failed_prologs import MOST_ROUNDS
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.real_agents import Site
 
@@ -76,7 +75,7 @@ def test_a_failed_prolog_drains_its_server_and_costs_the_job_nothing(site, serve
 
 def test_a_job_cannot_drain_one_server_after_another(site):
     job = site.submit(ONE)
-    for server in range(MOST_FAILED_PROLOGS):
+    for server in range(MOST_ROUNDS):
         site.launch(job, server)
         site.end_hooks(server, failure="no such user")
     assert site.state.jobs[job].holds == ("prolog",)
@@ -87,7 +86,6 @@ def test_a_job_cannot_drain_one_server_after_another(site):
     assert site.state.jobs[job].state == "queued"
 
 
-@known_bug("failed prologs are counted by job")
 @pytest.mark.parametrize("at_once", [False, True])
 @pytest.mark.parametrize("is_array", [False, True])
 def test_nor_can_many_jobs_of_one_user(site, is_array, at_once):
@@ -99,24 +97,20 @@ def test_nor_can_many_jobs_of_one_user(site, is_array, at_once):
         site.end_hooks(*[server] * (not at_once), failure="no such user")
     site.end_hooks(*range(4) if at_once else (), failure="no such user")
     site.end_hooks(*range(4))
-    with the_bug():
-        assert drained(site).keys() == {0, 1, 2}
+    assert drained(site).keys() == {0, 1, 2}
     assert set(site.state.by_state["queued"]) == {his}
     assert site.state_of(later := site.submit(ONE)) == "held"
     site.do(commands.Release(array or jobs[0], "admin"))
     assert {site.state_of(job) for job in (*jobs, later)} == {"queued"}
 
 
-@known_bug("failed prologs are counted by job")
 def test_nor_can_one_wide_job(site):
     job = site.start(JobSpec(("train",), 32), *range(4))
     site.end_hooks(*range(4), failure="no such user")
     site.end_hooks(*range(4))
-    with the_bug():
-        assert len(drained(site)) == 3 and site.state_of(job) == "held"
+    assert len(drained(site)) == 3 and site.state_of(job) == "held"
 
 
-@known_bug("failed prologs are counted by job")
 def test_jobs_that_start_do_not_excuse_those_that_cannot(site):
     for server in range(3):
         site.start(ONE, server)
@@ -126,8 +120,7 @@ def test_jobs_that_start_do_not_excuse_those_that_cannot(site):
             site.end_hooks(3)
             site.end(good, OK)
             site.end_hooks(3)
-    with the_bug():
-        assert not site.state.by_state["queued"]
+    assert not site.state.by_state["queued"]
 
 
 def test_a_job_that_starts_elsewhere_shows_that_the_server_was_at_fault(site):
@@ -143,7 +136,6 @@ def test_a_job_that_starts_elsewhere_shows_that_the_server_was_at_fault(site):
         assert site.state_of(job) == "succeeded"
 
 
-@known_bug("a hook's output is copied into other users' jobs")
 def test_a_prolog_s_output_reaches_no_other_job(site):
     small = JobSpec(("train",), 1)
     site.launch(hers := site.submit(small), 0, slots=(0,))
@@ -152,20 +144,15 @@ def test_a_prolog_s_output_reaches_no_other_job(site):
     site.end_hooks(0, failure="it exited with code 1 (mkdir: /merger (exists))")
     assert "merger" in str(site.state.jobs[hers].history)
     assert "exited with code 1" in str(site.state.jobs[his].history)
-    with the_bug():
-        assert "merger" not in str(site.state.jobs[his])
+    assert "merger" not in str(site.state.jobs[his])
 
 
-def test_one_attempt_that_fails_on_one_server_after_another_counts_once(site):
-    job = site.start(PAIR, 0, 1)
-    site.end_hooks(0, failure="no IMEX")
-    site.launch(job, 1, 2)
-    site.end_hooks(1, failure="no IMEX")
-    assert site.state.jobs[job].backoff.failed_prologs == 1
-    site.launch(job, 2, 3)
-    site.end_hooks(2, failure="no IMEX")  # that of the second attempt, which counts though late
-    assert site.state.jobs[job].backoff.failed_prologs == 2
-    assert site.state.jobs[job].state == "queued"
+def test_attempts_that_fail_together_count_as_one_round(site):
+    jobs = [site.start(PAIR, 0, 1), site.start(ONE, 2)]
+    site.wait(1)
+    site.end_hooks(0, 1, 2, failure="no IMEX")
+    assert [site.state_of(job) for job in jobs] == ["queued", "queued"]
+    assert drained(site).keys() == {0, 1, 2}
 
 
 @pytest.mark.parametrize(("end", "state"), [(OK, "succeeded"), (replace(OK, code=1), "failed")])

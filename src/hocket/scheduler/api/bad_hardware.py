@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from hocket.model import words
 from hocket.model.api import BadHardware
 from hocket.model.detours import cable_name
+from hocket.model.hooks import without_output
 from hocket.scheduler.core.attempts import detours, sick_servers
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -29,5 +30,5 @@ def under(replica: Replica, job: Job) -> Iterator[BadHardware]:
         yield BadHardware(f"the link {cable_name(cable)}", fault, stays)
     sick = state.sick_and_busy[state.ledger.cluster.pool(job.spec.pool).name]
     for number in sorted(sick.intersection(job.placement.servers))[:MOST_SERVERS]:
-        fault = f"is sick ({state.servers[number].problem})"
+        fault = f"is sick ({without_output(state.servers[number].problem)})"
         yield BadHardware(state.server_name(number), fault, sick_servers.why_it_stays(state, job))

@@ -39,7 +39,7 @@ async def servers(call: Call[ServerQuery]) -> api.ServerList:
     views = [
         view
         async for some in in_slices(numbers[: query.limit])
-        for view in (server_views.view(replica, number) for number in some)
+        for view in (server_views.view(replica, n, for_operator=call.is_operator) for n in some)
         if is_wanted(Look(view.pool, view.state, "maint" if view.maintenance else "", ()))
     ]
     following = numbers[query.limit :] if query.limit else []

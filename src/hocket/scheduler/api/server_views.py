@@ -4,13 +4,16 @@ from collections.abc import Iterable
 
 from hocket.model import api, words
 from hocket.model.calendar import Reservation, numbers_in
+from hocket.model.hooks import without_output
 from hocket.model.relays import holder_name
 from hocket.scheduler.core.attempts import cpu_jobs
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 
 
-def view(replica: Replica, number: int, with_reason: bool = True) -> api.ServerView:
+def view(
+    replica: Replica, number: int, with_reason: bool = True, for_operator: bool = False
+) -> api.ServerView:
     state = replica.state
     server, cluster, busy = state.servers[number], state.ledger.cluster, given_out(state, number)
     pool, repairs = cluster.pool_of(number).name, (it for it in begun(state) if it.maintenance)
@@ -19,7 +22,7 @@ def view(replica: Replica, number: int, with_reason: bool = True) -> api.ServerV
         name=cluster.server_name(number),
         rack=cluster.rack_of[number],
         state=server.state,
-        reason=reason(replica, number) if with_reason else "",
+        reason=reason(replica, number, for_operator) if with_reason else "",
         busy_slots=server.busy_slots,
         busy_cores=busy[0],
         busy_memory_gib=busy[1],
@@ -60,7 +63,7 @@ def given_out(state: State, number: int) -> tuple[int, float]:
     return min(cores, size.cores or cores), min(memory_gib, size.memory_gib)
 
 
-def reason(replica: Replica, number: int) -> str:
+def reason(replica: Replica, number: int, for_operator: bool = False) -> str:
     state, outlook = replica.state, replica.fencing.outlook
     server = state.servers[number]
     ordered = server.fenced or server.drained
@@ -69,7 +72,8 @@ def reason(replica: Replica, number: int) -> str:
     avoided = server.set_aside or "a job found it slow, so that user's jobs avoid it" * is_slow
     forgotten = [f"job {job}" for job in server.spared]
     left = f"a restore has left {words.listing(forgotten)} here" if forgotten else ""
-    return ordered or outlook(state, number) or server.problem or small or left or avoided
+    whole = ordered or outlook(state, number) or server.problem or small or left or avoided
+    return whole if for_operator else without_output(whole)
 
 
 def with_passing_reasons(state: State) -> set[int]:

@@ -29,7 +29,7 @@ def of_array(job: JobDetail) -> Iterator[str]:
         yield f"{held}, because {job.reason}."
         yield from _what_ends_it(job)
     elif "held" in counts:
-        yield "Those that are held were put on hold one by one, or by a restore or a prolog."
+        yield "Those that are held were put on hold one by one, or by a restore."
     if limit and "queued" in counts:
         yield f"At most {limit:,} of them run at once. The next joins the queue when one ends."
     yield f"`hocket jobs {job.job}` lists the elements, and `hocket why` takes any of them."
@@ -39,6 +39,8 @@ def _what_ends_it(job: JobDetail) -> Iterator[str]:
     release = f"`hocket release {job.job}`"
     if job.cannot_be_released:
         yield f"It cannot be released a second time: `hocket cancel {job.job}`, and submit it anew."
+    elif "tenant" in job.holds:
+        yield "It is queued once an operator allows that again. Or submit it under another tenant."
     elif {"restore", "revocation", "prolog"} & {*job.holds}:
         yield f"An operator decides, with {release} or `hocket cancel {job.job}`."
     elif "key" in job.holds:

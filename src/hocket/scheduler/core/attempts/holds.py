@@ -5,8 +5,9 @@ A job is held for any of these, and is queued when none is left:
     a hold by its user       until the user or an operator releases it
     a hold by an operator    until an operator does
     a restore                until an operator does, since it may have run: see `recovery`
-    a revocation             until an operator does: see `revocations`
-    prologs that failed      until an operator does, or one job could drain every server in turn
+    a revocation             until an operator does: see `rights`
+    a closed tenant          until its user may use that again
+    prologs that failed      until an operator releases any such job of its user
     a key that is lacking    until the leader has it: see `keys_at_hand`
     its `dependencies`       until those jobs have ended
     its array                until `arrays` lets it in
@@ -22,14 +23,10 @@ from hocket.model import words
 from hocket.model.api import Hold
 from hocket.scheduler.core.attempts import doubts, resources
 from hocket.scheduler.core.attempts.transitions import Event, move
-from hocket.scheduler.core.state import elements, parts
-from hocket.scheduler.core.state.credentials import is_revoked
+from hocket.scheduler.core.state import elements, parts, rights
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import without_plan
 from hocket.scheduler.core.state.state import State
-
-REVOKED = "the credentials that submitted it were revoked"
-MOST_FAILED_PROLOGS = 3  # attempts in a row
 
 
 def hold(state: State, job: Job, why: Hold | None) -> Job:
@@ -40,11 +37,13 @@ def hold(state: State, job: Job, why: Hold | None) -> Job:
     return move(state, job, "hold", f"is held, because {job.reason or 'its array is'}")
 
 
-def hold_revoked(state: State, job: Job) -> None:
-    """An element is held for its array, which carries the hold."""
-    hold(state, job, None if job.is_element else "revocation")
-    if job.is_element and "revocation" not in (array := elements.array_of(state, job)).holds:
-        hold_revoked(state, array)
+def hold_barred(state: State, job: Job) -> None:
+    """For its `rights`. An element is held for its array, which carries the hold."""
+    hold(state, _with_its_bars(state, job), None)
+    if job.is_element:
+        array = elements.array_of(state, job)
+        if any(why not in array.holds for why in rights.bars(state, array)):
+            hold_barred(state, array)
     for element in elements.made(state, job, ["queued", "starting"]) if job.array else ():
         if element.is_placed:
             state.follow_up(element)
@@ -60,8 +59,7 @@ def hold_cancelled(state: State, job: Job) -> None:
 
 def reconsider(state: State, job: Job, event: str | None = None) -> None:
     """Stores a held job that may have less to wait for, and queues it if that is nothing."""
-    if not job.is_element and is_revoked(state, job):
-        job = _with(job, "revocation")
+    job = _with_its_bars(state, job)
     if not job.cancelled:
         job = replace(job, reason=why_held(state, job))
     if job.is_ready:
@@ -75,14 +73,11 @@ def reconsider(state: State, job: Job, event: str | None = None) -> None:
 
 
 def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
-    if is_revoked(state, job):
-        hold_revoked(state, job)
+    if rights.bars(state, job):
+        hold_barred(state, job)
         return
     if elements.lacking_key(state, job):
         hold(state, job, "key")
-        return
-    if job.backoff.failed_prologs >= MOST_FAILED_PROLOGS:
-        hold(state, job.with_backoff(failed_prologs=0), "prolog")
         return
     job = resources.with_fewest_slots(state, job)
     job = replace(without_plan(job), reason="", revised=state.ledger.position)
@@ -108,16 +103,22 @@ def why_held(state: State, job: Job) -> str:
 
 
 def _why(state: State, job: Job, why: Hold) -> str:
-    if why == "revocation":
-        return REVOKED
-    if why == "prolog":
-        return f"its prolog failed in {MOST_FAILED_PROLOGS} attempts in a row"
+    if why in ("revocation", "tenant", "prolog"):
+        return rights.in_words(job, why)
     if why == "key":
         name = elements.lacking_key(state, job)
         return f"its environment is sealed with the key {name}, which the replicas lack"
     if why != "restore":
         return f"{job.user if why == 'user' else 'an operator'} put it on hold"
     return doubts.why_held(state, job)
+
+
+def _with_its_bars(state: State, job: Job) -> Job:
+    if job.is_element:
+        return job
+    bars = rights.bars(state, job)
+    kept = (why for why in job.holds if why in bars or why not in rights.ENDING_BY_THEMSELVES)
+    return replace(job, holds=tuple(dict.fromkeys((*kept, *bars))))
 
 
 def _with(job: Job, why: Hold | None) -> Job:

@@ -8,8 +8,7 @@ import math
 from collections.abc import Collection
 
 from hocket.scheduler.core.attempts import bad_servers, reach, vacating
-from hocket.scheduler.core.state import elements, leaving, places, pools
-from hocket.scheduler.core.state.credentials import is_revoked
+from hocket.scheduler.core.state import elements, leaving, places, pools, rights
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -21,7 +20,8 @@ def obstacle(state: State, job: Job, off: Collection[int] = ()) -> str:
     """Why the job is not moved just now, off these servers. Empty if it may be."""
     if why := leaving.way_out(state.ledger, job, "hardware").why_not:
         return why
-    if is_revoked(state, job) or (job.is_element and elements.array_of(state, job).state == "held"):
+    has_a_held_array = job.is_element and elements.array_of(state, job).state == "held"
+    if has_a_held_array or rights.bars(state, job):
         return "it would be held, and not run again"
     quota = math.inf if job.spec.borrow else state.ledger.quotas.get(job.spec.tenant, math.inf)
     if state.held_by[job.spec.tenant] > quota:

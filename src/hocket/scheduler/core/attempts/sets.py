@@ -23,9 +23,8 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.attempts import holds, lifecycle, loans, orders, tasks, transitions
-from hocket.scheduler.core.state import parts
-from hocket.scheduler.core.state.credentials import is_revoked
+from hocket.scheduler.core.attempts import lifecycle, loans, orders, tasks, transitions
+from hocket.scheduler.core.state import parts, rights
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -171,9 +170,10 @@ def _keep_together(state: State, own: list[Job]) -> None:
     elif all(_has_begun(job) or _is_ready(job) for job in own):
         if any(job.is_placed and not _goes_on(job) for job in parts.unfinished(state, own[0])):
             return  # none begins again beside what is left of a part that was cancelled
-        if revoked := [job for job in own if job.latest.standby and is_revoked(state, job)]:
-            tasks.withdraw(state, revoked[0], holds.REVOKED)
-            return
+        for job in own:
+            if job.latest.standby and (why := rights.objection(state, job)):
+                tasks.withdraw(state, job, why)
+                return
         for job in own:
             _let_begin(state, job)
 

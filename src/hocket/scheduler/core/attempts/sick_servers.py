@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.model.hooks import without_output
 from hocket.model.job import LEAST_LAG
 from hocket.scheduler.core.attempts import bad_servers, moves
 from hocket.scheduler.core.state import leaving, pools, recipes
@@ -38,7 +39,7 @@ def sick_to_leave(state: State) -> Iterator[LeaveSickServer]:
 def leave_sick(state: State, command: LeaveSickServer) -> None:
     server, name = state.servers[command.server], state.server_name(command.server)
     for job in _jobs_to_move(state, command.server) if server.sick else ():
-        moves.move(state, job, f"{name} is sick ({server.problem})")
+        moves.move(state, job, f"{name} is sick ({without_output(server.problem)})")
 
 
 def why_it_stays(state: State, job: Job) -> str:

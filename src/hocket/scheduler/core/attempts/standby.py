@@ -13,11 +13,12 @@ other job, each shim starts its processes only once all the shims are there: see
 
 from collections.abc import Iterable, Iterator
 
+from hocket.model.hooks import without_output
 from hocket.model.messages import Status
-from hocket.scheduler.core.attempts import holds, orders, tasks
+from hocket.scheduler.core.attempts import orders, tasks
+from hocket.scheduler.core.state import rights
 from hocket.scheduler.core.state.attempt import Phase
 from hocket.scheduler.core.state.commands import AbortGang
-from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
@@ -57,8 +58,8 @@ def put_phase(state: State, job: Job, node_ranks: Iterable[int], phase: Phase) -
     job = job.with_attempt(rows=job.latest.rows.with_fields(node_ranks, phase=phase))
     is_alone = job.state == "starting" and not job.starts_with  # or else see `sets`
     if is_alone and job.latest.rows.ready == job.latest.width:
-        if is_revoked(state, job):
-            tasks.withdraw(state, job, holds.REVOKED)
+        if why := rights.objection(state, job):
+            tasks.withdraw(state, job, why)
             return
         job = job.with_attempt(standby=False)
     orders.put_job(state, job)
@@ -88,7 +89,7 @@ def launch_obstacles(state: State, job: Job) -> Iterator[tuple[int, str]]:
             if attempt.standby:
                 yield row.server, f"{name} went silent before any task had started"
         elif attempt.standby or not _is_coming_back(server):
-            yield row.server, f"{name} could not start its task ({server.problem})"
+            yield row.server, f"{name} could not start its task ({without_output(server.problem)})"
 
 
 def _is_coming_back(server: Server) -> bool:

@@ -36,7 +36,8 @@ def started(state: State, *some: Task) -> None:
         state.changes.servers.add(attempt.rows[0].server)
     if attempt.all_started:
         job = replace(job, standing=None)  # until then it may be withdrawn
-        job = job.with_backoff(failed_prologs=0) if job.backoff.failed_prologs else job
+        account = state.ledger.accounts[job.user]
+        account.prologs = account.prologs and account.prologs.after_a_start(job.id)
     if job.state == "starting" and attempt.all_started:
         move(state, outages.note_running(state, job), "run", "is running")
     else:

@@ -36,10 +36,9 @@ from hocket.scheduler.core.attempts import (
     transitions,
     vacating,
 )
-from hocket.scheduler.core.state import calendar, elements, leaving, parts, places, recipes
+from hocket.scheduler.core.state import calendar, elements, leaving, parts, places, recipes, rights
 from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
-from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Claim, Job
 from hocket.scheduler.core.state.plans import describe, put_plan
 from hocket.scheduler.core.state.server import Task
@@ -208,8 +207,8 @@ def _start_all(state: State, own: list[Job], starts: Sequence[Start], untimed: b
 
 def _may_start(state: State, job: Job, start: Start) -> bool:
     """If not, the job is held or handed back."""
-    if is_revoked(state, job):
-        holds.hold_revoked(state, job)
+    if rights.bars(state, job):
+        holds.hold_barred(state, job)
         return False
     if elements.lacking_key(state, job):
         holds.hold(state, job, "key")

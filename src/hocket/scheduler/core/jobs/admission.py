@@ -29,13 +29,13 @@ from hocket.scheduler.core.state import (
     elements,
     logins,
     pools,
+    rights,
     scripts,
     tickets,
 )
 from hocket.scheduler.core.state.array_index import element_bytes
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Shared, Submit
-from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Issued, Job
 from hocket.scheduler.core.state.ledger import Account
 from hocket.scheduler.core.state.recipes import recipe_of
@@ -121,7 +121,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     if command.issued_ms is not None:
         role = "user" if command.limited else "operator"
         job = replace(job, credentials=Issued(role, command.issued_ms))
-    if spec.array or spec.dependency or spec.hold or job.may_repeat or is_revoked(state, job):
+    if spec.array or spec.dependency or spec.hold or job.may_repeat or rights.bars(state, job):
         _begin_held(state, replace(job, awaits=dependencies.of(spec) + namesakes), shared_bytes)
         dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
@@ -136,7 +136,6 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
 def _check_spec(state: State, command: Submit, spec: JobSpec) -> tuple[int, str]:
     """Refuses what the site does not allow. Returns its spare slots, and a notice on its cores."""
-    _check_tenant_is_named(state, spec)
     pools.check_fit(state, spec)
     calendar.check_fit(state, spec, command.user)
     check_time_limit(state, spec, spec.time_limit_s)
@@ -173,8 +172,8 @@ def _add_part(state: State, first: Job, spec: JobSpec) -> None:
     job = _with_what_follows(state, job)
     if job.may_repeat:
         _begin_held(state, job, 0)
-    elif is_revoked(state, job := state.put_job(job)):
-        holds.hold_revoked(state, job)
+    elif rights.bars(state, job := state.put_job(job)):
+        holds.hold_barred(state, job)
 
 
 def _of_saving(spec: JobSpec) -> str:
@@ -275,32 +274,24 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
 
     Otherwise anyone could escape a quota or a share by naming another tenant, or mistyping one.
     """
-    members, settings = state.ledger.members, _tenant_settings(state)
+    settings = _tenant_settings(state)
     is_known = spec.tenant == DEFAULT_TENANT or any(spec.tenant in each for each in settings)
     is_known |= spec.tenant in state.ledger.lifted_tenants
     if (any(settings) or state.ledger.fair_share.on) and not is_known:
         lists = "`hocket usage` and `hocket shares` list them"
         raise Refused("forbidden", f"there is no tenant {spec.tenant}; {lists}")
-    own = [tenant for tenant, users in members.items() if user in users]
-    if spec.tenant in own or not (own or spec.tenant in members):
-        return spec
-    if own and spec.tenant == DEFAULT_TENANT:
-        return replace(spec, tenant=own[0])
-    raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
-
-
-def _check_tenant_is_named(state: State, spec: JobSpec) -> None:
-    """A site demands that by a quota of 0 for the default one, which would hold back no CPU job."""
-    is_closed = spec.tenant == DEFAULT_TENANT and state.ledger.quotas.get(DEFAULT_TENANT) == 0
-    if is_closed and not spec.accelerators:
-        raise Refused("forbidden", f"the tenant {DEFAULT_TENANT} has a quota of 0; name your own")
+    own = rights.tenants_of(state, user)
+    if own and spec.tenant == DEFAULT_TENANT and DEFAULT_TENANT not in own:
+        spec = replace(spec, tenant=own[0])
+    rights.check_tenant(state, user, spec)
+    return spec
 
 
 def tenants_open_to(state: State, user: str) -> tuple[str, ...]:
     """Empty where any name will do."""
     found, settings = set[str](), _tenant_settings(state)
     if any(settings) or state.ledger.fair_share.on:
-        own = {tenant for tenant, users in state.ledger.members.items() if user in users}
+        own = set(rights.tenants_of(state, user))
         found = own or {DEFAULT_TENANT, *state.ledger.tenants}.difference(state.ledger.members)
     return tuple(sorted(found))
 

@@ -15,7 +15,7 @@ from hocket.scheduler.core.jobs import (
     arrays,
     pacing,
 )
-from hocket.scheduler.core.state import commands, credentials, elements, parts
+from hocket.scheduler.core.state import commands, credentials, elements, parts, rights
 from hocket.scheduler.core.state.array_index import unmade_state
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
@@ -110,18 +110,15 @@ def end_holds(state: State, job: Job, command: commands.Release) -> None:
         raise Refused("conflict", f"job {parts.label(job)} is not held, but {held}{advice}")
     if job.state != "held":
         raise Refused("conflict", f"job {job.id} {words.in_state(job.state)}, and is not held")
+    if command.by_user or job.holds == ("tenant",):
+        rights.check_tenant(state, job.user, job.spec)
     left = tuple(why for why in job.holds if why != "user") if command.by_user else ()
     if left == job.holds:
         raise Refused("forbidden", f"only an operator may release job {job.id}: {job.reason}")
-    if command.by_user:
-        check_membership(state, job)
+    if "prolog" in job.holds and not command.by_user:
+        state.ledger.accounts[job.user].prologs = None
+        rights.review(state, [job.user])
     if "revocation" in job.holds and not command.by_user:
         job = credentials.approved(state, job)
     job = replace(job, holds=left, queued_uptime_s=state.ledger.uptime_s)
     holds.reconsider(state, job, f"was released by {command.by}")
-
-
-def check_membership(state: State, job: Job) -> None:
-    """Its user may have been taken out of its tenant since the submission."""
-    if job.user not in state.ledger.members.get(tenant := job.spec.tenant, [job.user]):
-        raise Refused("forbidden", f"{job.user} is not a member of the tenant {tenant}")

@@ -1,13 +1,9 @@
-"""Revocation: no job that was submitted with revoked credentials starts until it is released.
-
-Each way to a start checks that: `holds.enqueue`, the `validator`, and the end of `standby`. So the
-jobs that wait can be marked as held a few in each entry, from the `agenda`. Running jobs go on.
-"""
+"""What becomes of a user's jobs when `rights` are taken away or given back."""
 
 from hocket.scheduler.core.attempts import holds, tasks
 from hocket.scheduler.core.servers import replaced_machines
+from hocket.scheduler.core.state import rights
 from hocket.scheduler.core.state.commands import Revoke
-from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -17,31 +13,33 @@ def revoke(state: State, command: Revoke) -> None:
     if news := {name: ms for name, ms in command.revoked_ms.items() if ms > known.get(name, -1)}:
         state.ledger.revoked_ms = known | news  # a new one, by which replicas see the change
     replaced_machines.note_marks(state, news)
-    for role, _, name in (identity.partition("-") for identity in news):
-        if role in ("user", "operator") and state.by_key.get(name):
-            review_jobs(state, name)
-
-
-def review_jobs(state: State, user: str) -> None:
-    """The agenda is worked from its end, so the oldest job goes last."""
-    jobs = dict.fromkeys(reversed(state.by_key[user].values()))
-    state.ledger.agenda.setdefault(user, {}).update(jobs)
+    identities = (identity.partition("-") for identity in news)
+    rights.review(state, (name for role, _, name in identities if role in ("user", "operator")))
 
 
 def advance(state: State, job: Job) -> bool:
-    """Holds or withdraws the job if a revocation calls for that. Returns whether it did."""
-    if job.is_finished or job.cancelled or "revocation" in job.holds or not is_revoked(state, job):
+    """Holds, withdraws or frees the job if its rights call for that. Returns whether it did."""
+    if job.is_finished or job.cancelled:
         return False
     if job.state == "starting" and not job.restored:
-        return call_off(state, job)
-    if is_waiting := job.state == "queued" or (job.state == "held" and not job.is_element):
-        holds.hold_revoked(state, job)
-    return is_waiting
+        return _call_off(state, job)
+    if not (job.state == "queued" or (job.state == "held" and not job.is_element)):
+        return False
+    bars = rights.bars(state, job)
+    if any(why not in job.holds for why in bars):
+        holds.hold_barred(state, job)
+    elif any(why in job.holds and why not in bars for why in rights.ENDING_BY_THEMSELVES):
+        holds.reconsider(state, job, f"is no longer held for {job.user}'s rights")
+    else:
+        return False
+    return True
 
 
-def call_off(state: State, job: Job) -> bool:
+def _call_off(state: State, job: Job) -> bool:
     """Past `standby` it may be running already, which only its agents know."""
+    if not (why := rights.objection(state, job)):
+        return False
     if not job.latest.standby:
-        return tasks.call_off(state, job, holds.REVOKED)
-    tasks.withdraw(state, job, holds.REVOKED)
+        return tasks.call_off(state, job, why)
+    tasks.withdraw(state, job, why)
     return True

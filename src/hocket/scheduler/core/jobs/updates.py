@@ -23,7 +23,7 @@ from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.attempts import doubts, stale_plans, stop_proposals
 from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
-from hocket.scheduler.core.state import calendar, elements, parts
+from hocket.scheduler.core.state import calendar, elements, parts, rights
 from hocket.scheduler.core.state.commands import Refused, SwitchTiming, Update
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.sizes import text_bytes
@@ -90,7 +90,7 @@ def _check_rights(state: State, job: Job, change: JobUpdate) -> None:
     if change.priority is not None:
         admission.check_priority(state, job.spec.tenant, change.priority)
         if change.priority > job.spec.priority:
-            job_control.check_membership(state, job)
+            rights.check_tenant(state, job.user, job.spec)
     admission.check_time_limit(state, job.spec, change.time_limit_s)
 
 

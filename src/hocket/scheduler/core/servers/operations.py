@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Done
+from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.core.attempts import (
     bad_links,
     bad_servers,
@@ -20,7 +21,7 @@ from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.calendar.changes import follow_servers
 from hocket.scheduler.core.servers import layout, power_orders, replaced_machines
 from hocket.scheduler.core.servers.presence import account_for, disowned, fence
-from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state import commands, pools, rights
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, Server
@@ -158,14 +159,22 @@ def set_link(state: State, command: commands.SetLink) -> Done:
 def set_quota(state: State, command: commands.SetQuota) -> Done:
     quotas, tenant = state.ledger.quotas, command.tenant
     _set_for_tenant(state, quotas, tenant, command.accelerators)
+    _review_if_default(state, tenant)
     return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
 
 
 def set_borrow_limit(state: State, command: commands.SetBorrowLimit) -> Done:
     limits, tenant = state.ledger.borrow_limits, command.tenant
     _set_for_tenant(state, limits, tenant, command.accelerators)
+    _review_if_default(state, tenant)
     most = limits.get(tenant, "any number of")
     return Done(f"The tenant {tenant} may borrow {most} accelerators.")
+
+
+def _review_if_default(state: State, tenant: str) -> None:
+    """Its limits can close that tenant."""
+    if tenant == DEFAULT_TENANT:
+        rights.review(state, rights.users_of(state, tenant))
 
 
 def set_loan_qos(state: State, command: commands.SetLoanQos) -> Done:
@@ -183,10 +192,16 @@ def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done
 
 
 def set_members(state: State, command: commands.SetMembers) -> Done:
-    removed = sorted(set(state.ledger.members.get(command.tenant, ())) - set(command.users))
-    but = f", and no longer for {', '.join(removed)}" if removed and command.users else ""
-    _set_for_tenant(state, state.ledger.members, command.tenant, command.users or None)
-    return Done(f"The tenant {command.tenant} is for {', '.join(command.users) or 'anyone'}{but}.")
+    tenant, users = command.tenant, set(command.users)
+    former = set(state.ledger.members.get(tenant, ()))
+    _set_for_tenant(state, state.ledger.members, tenant, command.users or None)
+    outsiders = () if former and users else rights.users_of(state, tenant)
+    rights.review(state, (former ^ users).union(outsiders))
+    if not users:
+        return Done(f"The tenant {tenant} is for anyone.")
+    removed = ", ".join(sorted(former - users))
+    but = f", and no longer for {removed}, whose waiting jobs there are held" * bool(removed)
+    return Done(f"The tenant {tenant} is for {', '.join(command.users)}{but}.")
 
 
 def set_shares(state: State, command: commands.SetShares) -> Done:

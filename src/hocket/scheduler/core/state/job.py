@@ -60,8 +60,6 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     retried: int | None = None  # the server of its last crash, if it was to restart there
     soon_faults: int = 0  # of the hardware, in a row; see `hardware`
     crashes: int = 0  # since an attempt last ran for long or saved; see `loans.spares_until_s`
-    failed_prologs: int = 0  # since it last started or was held for them; see `holds`
-    refused_attempt: int = 0  # the last of those, which may fail on many servers
     is_owed_time: bool = False  # its time limit has run on across such a fault
     must_borrow: bool = False  # it was released after a restore, and is too large for the margin
     keeps_to_margin: bool = False  # it is a CPU job that may run again only for its checkpoint

@@ -12,6 +12,7 @@ from hocket.model.tap_api import SiteTap
 from hocket.model.topology import Link
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.announcements import Announcements
+from hocket.scheduler.core.state.failed_prologs import FailedPrologs
 from hocket.scheduler.core.state.fault_rate import FaultRate
 from hocket.scheduler.core.state.history_marks import HistoryMarks
 from hocket.scheduler.core.state.job import Job
@@ -34,6 +35,7 @@ class Account(Struct):
     spent: dict[str, Spent] = {}  # by tenant
     failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
     busy_until_s: float = 0.0  # see `pacing`
+    prologs: FailedPrologs | None = None
 
 
 class FormerSizes(Struct, frozen=True, array_like=True):

@@ -1,0 +1,8 @@
+"""How a failed prolog or epilog is told of, as a server's problem."""
+
+_OPENINGS = "the prolog of ", "the epilog of "
+
+
+def without_output(problem: str) -> str:
+    """A hook's output follows in brackets. It is only for operators and the job's own user."""
+    return problem.partition(" (")[0] if problem.startswith(_OPENINGS) else problem
