@@ -144,7 +144,6 @@ class Makers:
             c.GangReady: (15, lambda: (self._gang_part()[0],)),
             c.GangProgressed: (40, self._gang_progress),
             c.Detached: (15, lambda: (0, one((server(),), (server(),), (0, 1, 2)))),
-            c.RollDue: (1, lambda: (Downtime(60.0, one(0.0, 50.0)),)),
             c.RollCalled: (2, tuple),
             c.Unintelligible: (1, lambda: ((server(),),)),
             c.Fence: (40, lambda: (*(it := silence())[:2], "off", it[2])),

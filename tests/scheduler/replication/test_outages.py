@@ -42,8 +42,16 @@ def leader_of(site: Driver, links=None) -> Leadership:
 
 
 def begin(leadership: Leadership, site: Driver, *waiting: Command) -> None:
-    proposals = [Raw(msgpack.encode(Proposal(1, command))) for command in waiting]
-    leadership._inbox = leadership.outage.begin(site.state, proposals, OUTAGE)
+    """All replicas have restarted, and the log has the first leader's election."""
+    site.epoch = leadership._claimed_epoch = site.epoch + 1
+    site.clock_error_s += OUTAGE.missed_s
+    site.wait(OUTAGE.lasted_s - OUTAGE.missed_s)
+    take_over(leadership, site, *waiting)
+
+
+def take_over(leadership: Leadership, site: Driver, *waiting: Command) -> None:
+    leadership.receive(Forward(site.epoch, [Raw(msgpack.encode(Proposal(1, it))) for it in waiting]))
+    leadership._inbox = leadership.outage.notice(site.state, leadership._inbox)
 
 
 def append_all(leadership: Leadership, site: Driver) -> None:
@@ -69,7 +77,7 @@ def test_after_an_outage_jobs_wait_for_the_relays_and_go_only_where_they_vouch(i
         site.do(commands.Reported(server, FIRST_RELAY + relay, status))
     jobs = [site.submit(JobSpec(("train",), 8)) for _ in range(4)]
     starts = [Start(job, Placement((n,), WHOLE), Plan(), None) for n, job in enumerate(jobs)]
-    decided = [commands.Decided(site.state.ledger.generation, start) for start in starts]
+    decided = [commands.Decided(site.state.ledger.generation + 1, start) for start in starts]
     links = {0: Mock(roll=None), 1: Mock(roll=Roll(-1.0, Bitmap.of([2])))}
 
     async def lead() -> None:
@@ -77,8 +85,7 @@ def test_after_an_outage_jobs_wait_for_the_relays_and_go_only_where_they_vouch(i
         begin(leadership := leader_of(site, links), site, *decided)
         append_all(leadership, site)
         if is_deposed:
-            leadership, waiting = leader_of(site, links), leadership._inbox
-            leadership.receive(Forward(site.epoch, list(waiting)))
+            take_over(leadership := leader_of(site, links), site, *decided)
             append_all(leadership, site)
         links[0].roll = Roll(links[0].put.call_args.args[0].asked_s, Bitmap.of([0, 2, 3]))
         append_all(leadership, site)
@@ -111,7 +118,7 @@ def test_only_marks_that_a_next_leader_would_repeat_are_split(monkeypatch, relay
                 assert silent[-1] == 4 or site.state.ledger.roll_due_after
         return silent
 
-    assert asyncio.run(lead()) == ([2, 3, 4, 4] if relays else [4])
+    assert asyncio.run(lead()) == ([2, 3, 4, 4] if relays else [4, 4])
 
 
 def test_an_agent_that_leaves_with_a_report_under_way_is_detached_behind_it() -> None:
@@ -147,7 +154,7 @@ def test_after_an_outage_no_earlier_report_lets_a_job_be_placed(report: Command)
     job = site.submit(JobSpec(("train",), 8))
     site.do(commands.Detached(0, (0,)))
     start = Start(job, Placement((0,), WHOLE), Plan(), None)
-    end_outage(site, report, commands.Decided(site.state.ledger.generation, start))
+    end_outage(site, report, commands.Decided(site.state.ledger.generation + 1, start))
     assert (site.state_of(job), site.state.silent) == ("queued", {0, 1, 2, 3})
 
 
@@ -196,22 +203,48 @@ def test_the_servers_of_a_replica_that_has_left_the_site_become_silent() -> None
     assert 4 in replica._watchdog.overdue.call_args.args[1]
 
 
-def test_a_store_that_loses_every_answer_is_no_outage_while_entries_get_in() -> None:
-    """Or each entry would begin a roll call anew, and no request would ever be appended."""
-    follower = Mock(state=State(), absorbed_s=-math.inf, position=0, divergence="")
-    follower.barrier, times_s = AsyncMock(), iter([100, 102, 104, 106, 108, 120, 122])
-
+def test_a_second_leader_knows_of_an_outage_though_the_first_only_won_its_election() -> None:
     async def lead() -> None:
-        now_s = next(times_s)
-        asyncio.get_running_loop().time = lambda: now_s
-        follower.position = follower.state.ledger.position = follower.position + 1
+        begin(leader_of(site), site)
+        site.epoch += 1
+        site.wait(1)
+        take_over(second := leader_of(site), site)
+        append_all(second, site)
 
-    async def outages() -> int:
-        leader = Leadership(FOUR_SERVERS, Mock(), follower, Mock(), Mock())
-        leader._lead, leader._downtime_since, leader.outage = lead, Mock(), Mock()
-        with pytest.raises(RuntimeError, match="StopIteration"):
-            await leader.run()
-        return leader.outage.begin.call_count
+    site = Driver()
+    asyncio.run(lead())
+    assert [it.found_silent_after for it in site.state.servers] == [OUTAGE] * 4
+    assert site.state.ledger.roll_due_after is None
 
-    with patch.multiple(Leadership, leading=True, is_log_overdue=False):
-        assert asyncio.run(outages()) == 2
+
+@pytest.mark.parametrize(
+    ("counted_s", "missed_s", "is_elected", "outage"),
+    [
+        (4.5, 0.0, False, None),  # as when the store loses every answer, while entries get in
+        (4.5, 0.0, True, None),
+        (0.1, 3600.0, False, None),  # the leader's clock has stepped
+        (14.0, 0.0, False, Downtime(14.0)),
+        (14.0, -3600.0, True, Downtime(14.0)),
+        (1.0, 13.0, True, Downtime(14.0, 13.0)),  # the new leader read the last entry late
+    ],
+)
+def test_an_outage_is_a_gap_between_two_entries(counted_s, missed_s, is_elected, outage) -> None:
+    site = Driver()
+    site.epoch += is_elected
+    site.clock_error_s += missed_s
+    site.wait(counted_s)
+    assert site.state.ledger.roll_due_after == outage
+
+
+def test_nothing_that_waited_goes_into_the_entry_that_shows_an_outage() -> None:
+    async def lead() -> None:
+        leader = leader_of(site)
+        leader._log_follower.spare_bytes, leader._commit = 1, commit
+        take_over(leader, site, commands.Reported(0, 0, ALIVE))
+        for gap_s in 20.0, 1.0:
+            with patch.object(Leadership, "uptime_s", site.state.ledger.uptime_s + gap_s):
+                await leader._lead()
+
+    site, commit = Driver(), AsyncMock()
+    asyncio.run(lead())
+    assert [len(call.args[1]) for call in commit.call_args_list] == [0, 1]

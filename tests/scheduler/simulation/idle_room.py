@@ -17,7 +17,6 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.state.commands import RollDue
 from hocket.scheduler.core.state.job import Job
 from tests.scheduler.simulation.checks import Checks, Referee
 from tests.scheduler.simulation.cpu_jobs import has_cores_for
@@ -35,12 +34,12 @@ class IdleRoom(Referee):
         self._checks, self._features = checks, features
         self._waited_s: dict[str, float] = {}  # by job, beside room and without a break
         self._of_pool: dict[tuple, set[int]] = {}  # by a pool and exclusions
-        self._last_s, self._term, self._roll_ends_s = 0.0, None, 0.0
+        self._last_s, self._term, self._outage, self._roll_ends_s = 0.0, None, None, 0.0
 
     def after(self, command, result) -> None:
         self._state = state = self._checks.truth
-        if isinstance(command, RollDue):
-            self._roll_ends_s = state.ledger.uptime_s + ROLL_CALL_S
+        if self._outage != (outage := state.ledger.roll_due_after):
+            self._outage, self._roll_ends_s = outage, state.ledger.uptime_s + ROLL_CALL_S
         if command is not None:
             return
         ledger = state.ledger

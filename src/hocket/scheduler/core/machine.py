@@ -42,6 +42,7 @@ from hocket.scheduler.core.recovery import (
 )
 from hocket.scheduler.core.servers import (
     cluster_pieces,
+    downtime,
     in_bulk,
     layout,
     operations,
@@ -117,8 +118,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.GangReady: in_bulk.note_ready,
     commands.GangProgressed: in_bulk.note_progress,
     commands.Detached: presence.detach,
-    commands.RollDue: presence.note_roll_due,
-    commands.RollCalled: presence.note_roll_called,
+    commands.RollCalled: downtime.note_roll_called,
     commands.Unintelligible: presence.note_sign_of_life,
     commands.Fence: presence.fence,
     commands.FenceAll: presence.fence_all,
@@ -182,6 +182,7 @@ def apply(state: State, entry: Entry) -> Changes:
     changes = state.changes = Changes()
     resources.note_former_sizes(state)
     measuring.note_entry(state, entry)
+    downtime.note_entry(state, entry)
     if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
@@ -202,7 +203,7 @@ def apply(state: State, entry: Entry) -> Changes:
     _follow_up(state)
     for proposal in entry.proposals:
         try:
-            result = HANDLERS[type(proposal.command)](state, proposal.command)
+            result = HANDLERS[type(proposal.command)](state, measuring.aged(proposal))
         except Refused as refusal:
             result = refusal.problem
         if changes.heard or changes.doubted:

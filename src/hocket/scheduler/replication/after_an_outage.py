@@ -3,7 +3,8 @@
 Every server is marked silent, unless its relay vouches for it: see `agents.roll_call`. Those that
 are alive report again. The reports that waited through the outage go before the marks, since they
 are no sign of life now. All else goes after them, so that no job is placed or started on their
-word. The log says that a roll call is due, so a leader that follows this one makes it too.
+word. The log itself shows the outage until the roll has been called, so a leader that follows this
+one does the same: see `core.servers.downtime`.
 """
 
 from collections import defaultdict, deque
@@ -19,6 +20,7 @@ from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal, in_groups
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Downtime
+from hocket.scheduler.replication.waiting import Waiting
 
 
 class RollCall(Protocol):
@@ -37,42 +39,45 @@ _ROLL_CALLED = own(commands.RollCalled())
 
 class AfterAnOutage:
     def __init__(self) -> None:
-        self.first: deque[Raw] = deque()  # what goes into the log before any other proposal
+        self.first: deque[Waiting] = deque()  # what goes into the log before any other proposal
         self.call_the_roll: Callable[[Collection[int], float], RollCall]  # given by the replica
         self._roll_call: RollCall | None = None
+        self._after: Downtime | None = None  # the outage that `first` is for
 
     @property
     def is_marking(self) -> bool:
         """Whether `first` has only a roll call's marks, which a next leader would make again."""
-        return bool(self.first) and self.first[-1] is _ROLL_CALLED
+        return bool(self.first) and self.first[-1].proposal is _ROLL_CALLED
 
     def forget(self) -> None:
-        self.first, self._roll_call = deque(), None
+        self.first, self._roll_call, self._after = deque(), None, None
 
-    def begin(self, state: State, waiting: Iterable[Raw], after: Downtime) -> deque[Raw]:
-        """Takes the reports out of the proposals that are waiting, and returns the others."""
+    def notice(self, state: State, inbox: deque[Waiting]) -> deque[Waiting]:
+        """If the log shows a new outage, takes the reports out of the inbox. Returns the rest."""
+        former, self._after = self._after, (after := state.ledger.roll_due_after)
+        if after is None or after == former:
+            return inbox
         doubted = defaultdict[int, set[int]](set)
         doubted.update((n, set(some)) for n, some in state.attached.items() if n < FIRST_RELAY)
-        first, others = deque[Raw](), deque[Raw]()
-        for raw in (*self.first, *waiting):
-            proposal = msgpack.decode(raw, type=Proposal)
+        first, others = deque[Waiting](), deque[Waiting]()
+        for waiting in (*self.first, *inbox):
+            proposal = msgpack.decode(waiting.proposal, type=Proposal)
             match proposal.command:
                 case commands.Reported() as report:
                     doubted[report.replica].add(report.server)
                     report = replace(report, status=replace(report.status, ready=()))
-                    first.append(Raw(msgpack.encode(replace(proposal, command=report))))
+                    unready = Raw(msgpack.encode(replace(proposal, command=report)))
+                    first.append(Waiting(unready, waiting.since_s))
                 case commands.Attached(holder, servers):
                     doubted[holder].update(servers)
-                    first.append(raw)
-                case commands.GangProgressed() | commands.RollDue():
-                    first.append(raw)
+                    first.append(waiting)
+                case commands.GangProgressed():
+                    first.append(waiting)
                 case commands.RollCalled():
                     pass
                 case _:
-                    others.append(raw)
-        first += _marks(doubted, after)
-        if _relays_in(state):
-            first.append(own(commands.RollDue(after)))
+                    others.append(waiting)
+        first += map(Waiting.from_now, _marks(doubted, after))
         self.first, self._roll_call = first, None
         return others
 
@@ -85,7 +90,7 @@ class AfterAnOutage:
             return True
         vouched, self._roll_call = self._roll_call.vouched, None
         absent = {n: state.attached[n].difference(vouched.get(n, ())) for n in _relays_in(state)}
-        self.first += (*_marks(absent, after), _ROLL_CALLED)
+        self.first += map(Waiting.from_now, (*_marks(absent, after), _ROLL_CALLED))
         return False
 
 

@@ -88,7 +88,6 @@ class LogFollower:
         self.advanced_s = now_s()  # the same, unless that was no sign of a live leader
         self.current_s = -math.inf  # when it last had all of the log, as far as it knew
         self.unanswered_s = math.inf  # since when callers of `barrier` have waited in vain
-        self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
         self.applied = Tail()  # by this process
         self._cut_at = Tail()  # how much of that is in the snapshot
@@ -133,7 +132,7 @@ class LogFollower:
         """
         with suppress(_Halted):
             if self._apply_if_next(data, decoded):
-                self.current_s = self.absorbed_s = now_s()
+                self.current_s = now_s()
             elif position_of(data) > self.position:
                 self._early.append(data)
                 self._wanted.set()

@@ -18,6 +18,7 @@ from msgspec import MsgspecError, Raw, msgpack
 from hocket.model.api import Problem
 from hocket.scheduler.core.state.commands import Command, Proposal, Result
 from hocket.scheduler.core.state.state import Changes
+from hocket.scheduler.replication.waiting import Waiting
 
 UNKNOWN = Problem("unknown", "the request may or may not take effect; it is safe to look or retry")
 MOST_A_FORWARD = 128
@@ -44,7 +45,7 @@ class Proposals:
         self._tickets = itertools.count(first_ticket)
         self._forward = forward
         self._epoch = 0
-        self._pending: dict[int, tuple[Raw, asyncio.Future[Result]]] = {}
+        self._pending: dict[int, tuple[Waiting, asyncio.Future[Result]]] = {}
         self._unsent: dict[int, None] = {}
 
     def __len__(self) -> int:
@@ -58,7 +59,7 @@ class Proposals:
             logger.error("Refused a %s, because %s.", type(command).__name__, encoded.message)
             result.set_result(encoded)
             return result
-        self._pending[ticket] = encoded, result
+        self._pending[ticket] = Waiting.from_now(encoded), result
         if not self._unsent:
             loop.call_soon(self._flush)
         self._unsent[ticket] = None
@@ -80,7 +81,7 @@ class Proposals:
         unsent = [self._pending[ticket][0] for ticket in self._unsent if ticket in self._pending]
         self._unsent.clear()
         some, size_bytes = list[Raw](), 0
-        for proposal in unsent:
+        for proposal in map(Waiting.passed_on, unsent):
             if len(some) == MOST_A_FORWARD or size_bytes > FORWARD_BYTES:
                 self._forward(some)
                 some, size_bytes = [], 0

@@ -9,7 +9,7 @@ from functools import partial
 from hocket.model.relays import FIRST_RELAY, RelayAddress
 from hocket.relay import blackouts
 from hocket.scheduler.agents import roll_call
-from hocket.scheduler.core.state.commands import Attached, Detached, RollCalled, RollDue
+from hocket.scheduler.core.state.commands import Attached, Detached, RollCalled
 from tests.scheduler.simulation.features import Feature, start_in
 from tests.scheduler.simulation.nodes import REPLICAS
 from tests.scheduler.simulation.relays import MOST_KEPT_S, Line, RelayNode
@@ -19,7 +19,7 @@ STALE_S = 12.0  # a late ping, a pause that a relay survives, and the time betwe
 
 
 class Relays(Feature):
-    commands, actions = (Attached, Detached, RollDue, RollCalled), 2
+    commands, actions = (Attached, Detached, RollCalled), 2
 
     def __init__(self, stream):
         super().__init__(stream)
@@ -31,6 +31,7 @@ class Relays(Feature):
         if self.chance(0.5):  # or few servers of so busy a site would be vouched for
             stream.patch.setattr(roll_call, "SETTLED_S", 0.0)
         self._stale_s = 0.0  # a server that has been off since then is to be marked
+        self._outage = None
 
     def _line(self, host):
         node = self.random.choice(self._network.relays)
@@ -73,8 +74,9 @@ class Relays(Feature):
     def after(self, command, result):
         now_s, servers = self.stream.timeline.now_s, self.state.servers
         hosts = self.stream.hosts
-        if isinstance(command, RollDue):
+        if (outage := self.state.ledger.roll_due_after) not in (None, self._outage):
             self._stale_s = now_s - STALE_S
+        self._outage = outage
         if isinstance(command, RollCalled):
             stale = [servers[it.number] for it in hosts if it.off_s < self._stale_s]
             assert all(it.replica is None for it in stale), "relays: a dead server counts as heard"

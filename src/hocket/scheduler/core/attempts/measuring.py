@@ -19,7 +19,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit, Status, TaskStatus
-from hocket.scheduler.core.state.commands import Entry
+from hocket.scheduler.core.state.commands import Attached, Command, Entry, GangProgressed, Proposal, Reported
 from hocket.scheduler.core.state.costs import share_of, unheard_run_s
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
@@ -47,6 +47,21 @@ def heard_after_s(state: State) -> float:
     ledger = state.ledger
     noticed_s = ledger.uptime_s - NOTICED_S
     return noticed_s if noticed_s >= ledger.steady_since_s else ledger.heard_after_s
+
+
+def aged(proposal: Proposal) -> Command:
+    """Its command, with any reports in that as old as they are when their entry is made."""
+    waited_s = proposal.waited_s
+    match command := proposal.command:
+        case Reported():
+            return replace(command, status=command.status.held_for(waited_s))
+        case GangProgressed():
+            reports = (replace(it, held_s=it.held_s + waited_s) for it in command.reports)
+            return replace(command, reports=tuple(reports))
+        case Attached():
+            runs = (replace(it, ran_s=it.ran_s + waited_s) for it in command.runs)
+            return replace(command, runs=tuple(runs))
+    return command
 
 
 def has_news(state: State, task: Task, seen: TaskStatus, status: Status) -> bool:
@@ -89,8 +104,11 @@ def reported(
     ran_s = _believed_s(state, task, since_s)
     if known and ran_s <= known.ran_by_s(state.ledger.uptime_s) + NOISE_S:
         return None
-    began_s = known.began_s if known else state.ledger.at_s - ran_s
-    return Times(began_s, state.ledger.uptime_s - ran_s)
+    began_s, began_uptime_s = state.ledger.at_s - ran_s, state.ledger.uptime_s - ran_s
+    if known:  # its date moves back only as far as both the dates and the uptime say
+        by_uptime_s = known.began_s - (known.began_uptime_s - began_uptime_s)
+        began_s = min(known.began_s, max(began_s, by_uptime_s))
+    return Times(began_s, began_uptime_s)
 
 
 def unmeasured_start(state: State, task: Task) -> Times | None:

@@ -39,15 +39,13 @@ from hocket.scheduler.core.state.commands import (
     FenceAll,
     Refused,
     Reported,
-    RollCalled,
-    RollDue,
     SilentServer,
     Unintelligible,
 )
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
+from hocket.scheduler.core.state.times import NO_DOWNTIME
 
 NEW_GANG_S = 60.0  # its tasks may not have heard that all have begun
 
@@ -350,16 +348,6 @@ def detach(state: State, command: Detached) -> None:
             f"Nothing will be placed on {state.server_name(silent[0])}{more} for now, "
             f"because {holder_name(command.replica)} no longer hears from there."
         )
-
-
-def note_roll_due(state: State, command: RollDue) -> None:
-    earlier, after = state.ledger.roll_due_after or NO_DOWNTIME, command.after
-    lasted_s, missed_s = earlier.lasted_s + after.lasted_s, earlier.missed_s + after.missed_s
-    state.ledger.roll_due_after = Downtime(lasted_s, missed_s)
-
-
-def note_roll_called(state: State, _: RollCalled) -> None:
-    state.ledger.roll_due_after = None
 
 
 def note_sign_of_life(state: State, command: Unintelligible) -> None:
