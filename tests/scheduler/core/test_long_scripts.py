@@ -1,7 +1,8 @@
 """A script of 1 MiB is stored once, and is sent only to the server that runs it."""
 
+import asyncio
+
 import pytest
-from msgspec import Raw
 
 from hocket.model.batch import MOST_SCRIPT_BYTES, Batch
 from hocket.model.flow_settings import assigned_in
@@ -9,7 +10,7 @@ from hocket.model.frames import frame
 from hocket.model.script_cues import CUES
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.index_check import IndexCheck
 from hocket.scheduler.replication.peers import MAX_PEER_BYTES
 from hocket.scheduler.replication.proposals import Proposals
@@ -73,9 +74,12 @@ def test_the_other_servers_read_in_its_outline_what_they_would_in_it(line):
 
 
 def test_no_forward_to_the_leader_outgrows_what_that_reads():
+    async def propose():
+        for _ in range(100):
+            proposals.propose(commands.ClusterPiece(0, 1, bytes(MOST_SCRIPT_BYTES)), None)
+        await asyncio.sleep(0)
+
     proposals = Proposals(0, (forwards := []).append)
-    proposals._pending = dict.fromkeys(range(100), (Raw(bytes(MOST_SCRIPT_BYTES)), None))
-    proposals._unsent = dict.fromkeys(range(100))
-    proposals._flush()
+    asyncio.run(propose())
     assert sum(map(len, forwards)) == 100
     assert max(map(len, forwards)) * MOST_SCRIPT_BYTES < MAX_PEER_BYTES

@@ -31,7 +31,6 @@ from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from hocket.scheduler.core.state.tickets import Ticket
-from hocket.scheduler.core.state.times import Downtime
 from hocket.scheduler.history import records
 from tests.scheduler.core.driver import OK, check_in, dated_key
 from tests.scheduler.core.test_outcome import EXITS

@@ -1,7 +1,6 @@
 """A report that waited through an outage does not make a dead server look alive."""
 
 import asyncio
-import math
 from functools import partial
 from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
@@ -22,7 +21,6 @@ from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core.servers.in_bulk import digest_of
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal
-from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Downtime
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.leadership import Leadership
@@ -50,7 +48,9 @@ def begin(leadership: Leadership, site: Driver, *waiting: Command) -> None:
 
 
 def take_over(leadership: Leadership, site: Driver, *waiting: Command) -> None:
-    leadership.receive(Forward(site.epoch, [Raw(msgpack.encode(Proposal(1, it))) for it in waiting]))
+    leadership.receive(
+        Forward(site.epoch, [Raw(msgpack.encode(Proposal(1, it))) for it in waiting])
+    )
     leadership._inbox = leadership.outage.notice(site.state, leadership._inbox)
 
 
@@ -239,7 +239,8 @@ def test_an_outage_is_a_gap_between_two_entries(counted_s, missed_s, is_elected,
 def test_nothing_that_waited_goes_into_the_entry_that_shows_an_outage() -> None:
     async def lead() -> None:
         leader = leader_of(site)
-        leader._log_follower.spare_bytes, leader._commit = 1, commit
+        leader._log_follower.configure_mock(spare_bytes=1, divergence="")
+        leader._commit = commit
         take_over(leader, site, commands.Reported(0, 0, ALIVE))
         for gap_s in 20.0, 1.0:
             with patch.object(Leadership, "uptime_s", site.state.ledger.uptime_s + gap_s):

@@ -19,7 +19,14 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit, Status, TaskStatus
-from hocket.scheduler.core.state.commands import Attached, Command, Entry, GangProgressed, Proposal, Reported
+from hocket.scheduler.core.state.commands import (
+    Attached,
+    Command,
+    Entry,
+    GangProgressed,
+    Proposal,
+    Reported,
+)
 from hocket.scheduler.core.state.costs import share_of, unheard_run_s
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task

@@ -1,11 +1,12 @@
 """How `Job` has changed since format 8."""
 
-from hocket.scheduler.upgrade.records import Record, attempts, rename, specs
+from hocket.scheduler.upgrade.records import Record, attempts, drop, rename, specs
 
 
 def migrate(job: Record) -> None:
     specs.migrate(job)
     _name_its_waiting_end(job)
+    drop(job.get("backoff", {}), "failed_prologs", "refused_attempt")  # now counted by user
     if "latest" in job:
         attempts.migrate(job["latest"], job)
 
