@@ -11,7 +11,7 @@ LONGEST_GAP_S = 5.0  # that is no outage; replicas keep their agents for so long
 
 
 def note_entry(state: State, entry: Entry) -> None:
-    """Before it is applied. A new leader may not have seen the outage, which only dates then show."""
+    """Before it is applied. If a new leader did not see the outage, only the dates show it."""
     ledger = state.ledger
     counted_s, dated_s = entry.uptime_s - ledger.uptime_s, entry.at_s - ledger.at_s
     lasted_s = counted_s if entry.epoch == ledger.epoch else max(counted_s, dated_s)
