@@ -379,12 +379,6 @@ class Detached(_Command, frozen=True):
     after: Downtime = NO_DOWNTIME  # the outage of the scheduler that has just ended, if that is why
 
 
-class RollDue(_Command, frozen=True):
-    """After this outage, leaders append nothing else until they have asked the relays."""
-
-    after: Downtime
-
-
 class RollCalled(_Command, frozen=True):
     """Every server for which its relay has not vouched has been marked silent."""
 
@@ -615,7 +609,6 @@ Command = (
     | GangReady
     | GangProgressed
     | Detached
-    | RollDue
     | RollCalled
     | Unintelligible
     | Fence
@@ -654,6 +647,7 @@ Command = (
 class Proposal(Struct, frozen=True, array_like=True):
     ticket: int  # lets the replica that proposed it find its result
     command: Command
+    waited_s: float = 0.0  # until its entry was made; see `replication.waiting`
 
 
 Agreeing = Literal["all", "most", "few"]
