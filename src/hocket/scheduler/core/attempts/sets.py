@@ -23,7 +23,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.attempts import lifecycle, loans, orders, tasks, transitions
+from hocket.scheduler.core.attempts import holds, lifecycle, loans, orders, tasks, transitions
 from hocket.scheduler.core.state import parts, rights
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
