@@ -199,7 +199,7 @@ class Planner(ABC):
             self._promises.release(slots.whole(server))
             self.held[old.tenant] -= slots.width
         for server in old.servers & new.servers if old.killed_s != new.killed_s else ():
-            if old.time_limit_s != new.time_limit_s:  # a late launch puts off no promise
+            if _is_longer(new.time_limit_s, old.time_limit_s):
                 self._promises.reopen(slots.whole(server))
             self._promises.take(slots.whole(server), new.killed_s)
         for server in new.servers - old.servers:
@@ -260,8 +260,9 @@ class Planner(ABC):
     def _revise(self, job: Job, request: Request, started_s: float) -> None:
         """Most often the log has only dated a start a moment later than its decision."""
         old, (job.request, job.started_s) = job.request, (request, started_s)
-        if not math.isclose(old.time_limit_s or math.inf, request.time_limit_s or math.inf):
+        if _is_longer(request.time_limit_s, old.time_limit_s):
             self._promises.reopen(job.placement)
+        if not math.isclose(old.time_limit_s or math.inf, request.time_limit_s or math.inf):
             self._has_news = True
         self._promises.take(job.placement, request.killed_s(started_s))
 
@@ -539,6 +540,12 @@ class Planner(ABC):
         self._promises.take(job.placement, job.request.killed_s(job.started_s))
         self.running[job.request.name] = job
         self.held[job.request.tenant] += job.request.accelerators
+
+
+def _is_longer(limit_s: float | None, former_s: float | None) -> bool:
+    """Only a longer limit may put off a promise. A shorter one or a late launch may not."""
+    limit_s, former_s = limit_s or math.inf, former_s or math.inf
+    return limit_s > former_s and not math.isclose(limit_s, former_s)
 
 
 def _has_constraints(request: Request) -> bool:
