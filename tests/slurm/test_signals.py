@@ -150,6 +150,37 @@ def test_a_stoppable_job_is_told_to_end_only_by_a_stop_or_a_cancellation(client,
     assert not heard("USR1")
 
 
+def test_full_reaches_a_program_whose_parent_has_exited(client, listener):
+    job = submit(
+        "\n#SBATCH --gpus=1\n(python listener.py orphan &)\nexec python listener.py script"
+    )
+    eventually(lambda: heard("ready") == {"orphan": 1, "script": 1})
+    printed(f"scancel --full -s USR1 {job}")
+    eventually(lambda: heard("USR1") == {"orphan": 1, "script": 1})
+
+
+def test_an_onlooker_that_is_told_to_end_is_not_judged(client, commands):
+    job = submit("\n#SBATCH --gpus=1\ntouch began; until [ -e go ]; do sleep 0.1; done")
+    eventually(Path("began").exists)
+    task = "trap 'exit 0' TERM; touch looks; sleep 600 & wait"
+    with subprocess.Popen(["srun", f"--jobid={job}", "--overlap", "sh", "-c", task]):
+        eventually(Path("looks").exists)
+        printed(f"scancel -s TERM {job}.0")
+    Path("go").touch()
+    assert client.wait(job).state == "succeeded"
+
+
+def test_a_silent_server_keeps_no_other_job_from_its_signal(lab, client, listener):
+    jobs = [submit(f"\n#SBATCH --gpus=8\nexec python listener.py {name}") for name in "ab"]
+    eventually(lambda: heard("ready") == {"a": 1, "b": 1})
+    (agent := lab.agents[client.status(jobs[0]).tasks[0].server]).kill()
+    try:
+        assert run(f"scancel --batch -s USR1 {' '.join(jobs)}").returncode == 75
+        eventually(lambda: heard("USR1") == {"b": 1})
+    finally:
+        agent.start()
+
+
 def test_only_the_first_component_of_a_heterogeneous_job_has_a_script(client, listener):
     Path("job.sh").write_text(
         "#!/bin/bash\n#SBATCH --gpus=1\n#SBATCH hetjob\n#SBATCH --gpus=1\n"

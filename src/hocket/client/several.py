@@ -79,11 +79,13 @@ def for_each(
     kind: str = "job",
     goes_on: bool = True,
     sent_ahead: Mapping[str, Answer | None] = {},
+    is_outage: Callable[[], bool] = lambda: True,
 ) -> Iterator[Answer]:
     """An outage ends the tries, and so does a refusal unless it `goes_on`.
 
     The error comes last, and is a refusal only if none may have changed. If `change` asks for
-    later names too, it keeps their answers in `sent_ahead`, with None where none came.
+    later names too, it keeps their answers in `sent_ahead`, with None where none came. If one job's
+    server can keep an answer back too, `is_outage` says whether it was the scheduler.
     """
     done: list[str] = []
     errors: list[tuple[str, HocketError]] = []
@@ -92,7 +94,7 @@ def for_each(
             answer = change(name)
         except (Refused, OutcomeUnknown) as error:
             errors.append((name, error))
-            if not goes_on or isinstance(error, Unavailable | OutcomeUnknown):
+            if not goes_on or (isinstance(error, Unavailable | OutcomeUnknown) and is_outage()):
                 break
         else:
             done.append(name)
@@ -114,6 +116,6 @@ def for_each(
         "done for": done,
     }
     parts += [f"{what} {words.listing(some, MOST_NAMED)}" for what, some in others.items() if some]
-    if done or not isinstance(last, Refused):
+    if done or not isinstance(last, Refused) or any(type(it) is OutcomeUnknown for _, it in errors):
         raise OutcomeUnknown("; ".join(parts))
     raise type(last)(last.code, "; ".join(parts))

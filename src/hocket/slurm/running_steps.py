@@ -5,6 +5,7 @@ import secrets
 import signal
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple, cast, get_args
 
 from hocket.client import Client, OutcomeUnknown, Refused
@@ -174,9 +175,17 @@ def signal_each(
 
         return name * any(it.by_node_rank for it in _ask(job, page))
 
-    reached = set(for_each(list(targets), send))
+    reached = set(for_each(list(targets), send, is_outage=partial(_is_away, client)))
     if missed := [name for name, its in named_steps.items() if its.isdisjoint(reached)]:
         raise HocketError(f"there is no running step {missed[0]}")
+
+
+def _is_away(client: Client) -> bool:
+    try:
+        client.jobs(JobQuery(limit=1))
+    except Refused:
+        return True
+    return False
 
 
 def _is_own(job: JobSummary) -> bool:

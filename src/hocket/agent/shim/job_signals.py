@@ -1,5 +1,6 @@
 """Lists the steps of a job's sruns, and signals them or the job. See `model.job_signals`."""
 
+import os
 import signal
 import threading
 from collections import deque
@@ -65,7 +66,10 @@ class JobSignals:
         found = [it for each in leaders if each.pid in unreaped for it in past_launcher(each)]
         if not with_children:
             return found
-        found += [it for each in found for it in below(each) if it.group == each.group]
+        groups = {each.group for each in found}
+        tops = filter(None, [*found, read_process(os.getpid())])  # orphans are the shim's children
+        others = (it for top in tops for it in below(top) if it.group in groups)
+        found = list({it.pid: it for it in (*found, *others)}.values())
         return [it for it in found if it.title != STEP_CLIENT_TITLE]
 
 
