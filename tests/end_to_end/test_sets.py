@@ -2,6 +2,7 @@
 
 import os
 import sysconfig
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -79,6 +80,21 @@ def test_a_part_restarts_alone_on_its_sound_server_and_the_others_hear(tmp_path:
         Path("enough").touch()
         parts = client.wait(job, DEADLINE_S).parts
         assert [(it.state, it.attempt) for it in parts] == [("cancelled", 1), ("succeeded", 2)]
+
+
+def test_wait_tells_a_set_that_was_cancelled_from_one_that_dismissed_its_server(
+    tmp_path: Path,
+) -> None:
+    server = JobSpec(("sleep", "600"), 1, name="server", grace_s=0)
+    trainer = replace(server, name="trainer", command=("true",))
+    codes = {"{job}": 1, "--state active": 1, "{job}+{place}": 0, "--name server": 0}
+    lab = Lab(lab_cluster(1, 1), tmp_path / "site", loopback=True, replicas=1)
+    with lab, lab.client() as client:
+        for place, (words, code) in product([0, 1], codes.items()):
+            job = client.submit_set([trainer, server] if place else [server, trainer]).job
+            client.wait(f"{job}+{1 - place}", DEADLINE_S)
+            printed(f"hocket cancel {words.format(job=job, place=place)}")
+            assert shell(f"hocket wait {job}").returncode == code, (place, words)
 
 
 def test_a_part_is_chosen_alone_by_a_filter_or_a_dependency(tmp_path: Path) -> None:

@@ -65,6 +65,30 @@ def test_it_requeues_itself_whole_at_its_time_limit(client: Client, script: str)
     assert client.wait(job, DEADLINE_S).state == "succeeded" and Path("finished").exists()
 
 
+def test_a_follower_waits_for_its_last_task(client: Client, script: str) -> None:
+    slow = "trap 'touch told; until [ -e go ]; do sleep 0.1; done; exit' TERM"
+    job = sbatch(f'{script}train "{slow}; touch began; sleep 600 & wait"')
+    follower = printed(f"sbatch --parsable -d afterany:{job} --wrap true")
+    eventually(Path("began").exists)
+    awaited = client.status(follower).awaits
+    printed(f"scancel {job}")
+    eventually(Path("told").exists)
+    assert client.status(follower).state == "held"
+    assert list(awaited) == ([it.job for it in client.status(job).parts] or [job])
+    Path("go").touch()
+    assert client.wait(follower, DEADLINE_S).state == "succeeded"
+
+
+@pytest.mark.parametrize("words", ["--name victim", "--me", "{1} {0}+0"])
+def test_its_components_are_cancelled_in_one_entry(client: Client, words: str) -> None:
+    job = sbatch(f"\n{SHAPES['two'][0]}\ntouch began; sleep 600", "-J victim")
+    eventually(Path("began").exists)
+    printed(f"scancel {words.format(job, int(job) + 1)}")
+    history = [client.status(it.job).history for it in client.wait(job, DEADLINE_S).parts]
+    stops = [(it.at_s, it.what) for own in history for it in own if "is stopping" in it.what]
+    assert len(stops) == 2 and len(set(stops)) == 1
+
+
 def test_the_script_outlives_one_component_but_its_steps_there_fail(client: Client) -> None:
     step = f'{{ srun --het-group=1 -G8 sh -c "{TRAINER}"; echo $? >>codes; }} &'
     job = sbatch(f"\n{SHAPES['two'][0]}\n{step}\n{step}\nwait; touch went-on")
