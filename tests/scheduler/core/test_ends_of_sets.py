@@ -1,14 +1,19 @@
 """A set ends as one, and a part that only serves steps lasts as long as its script."""
 
+from functools import partial
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Start
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.scheduler.core.driver import OK
+from tests.scheduler.core.driver import OK, WHOLE
 from tests.scheduler.core.test_sets import CRASH, ONE, SCRIPT, TOLD, place, running, states
 
 OUT_OF_TIME = Exit("time_limit")
@@ -94,3 +99,47 @@ def test_the_script_is_told_only_of_a_part_that_it_is_to_outlive():
     site.do(commands.Cancel("1", "alice"))
     site.report(3, "4", TOLD)
     assert listed(site) == []
+
+
+def _anything(site, random):
+    """One event, for one part of a set of three. Each part keeps to the server of its index."""
+    server = random.randrange(3)
+    job = site.state.jobs[name := str(server + 1)]
+    report = partial(site.report, server, name, attempt=job.attempt)
+    going_on = [it for it in site.state.jobs.values() if not (it.is_finished or it.cancelled)]
+    if going_on and all(it.state == "queued" for it in going_on):
+        site.wait(600)
+        starts = [
+            Start(it.id, Placement((int(it.id) - 1,), WHOLE), Plan(), None) for it in going_on
+        ]
+        site.decide(replace(starts[0], others=tuple(starts[1:])))
+    elif random.random() < 0.15:
+        change = commands.Update(name, "admin", JobUpdate(time_limit_s=7200.0), is_of_one_part=True)
+        kinds = commands.Cancel, commands.Requeue, commands.PutOnHold, *[commands.Release] * 2
+        site.do(random.choice([change, *(kind(name, "admin") for kind in kinds)]))
+    elif job.state == "stopping":
+        report(Exit("unstarted") if job.latest.standby else TOLD)
+    elif job.state == "starting":
+        site.ready(name, server) if job.latest.standby else report()
+    elif job.state == "running" and random.random() < 0.4:
+        requeued = replace(OUT_OF_TIME, requeue=True)
+        ends = [OUT_OF_TIME] * 4 if server else [OK, OUT_OF_TIME, requeued, requeued]
+        report(random.choice([*ends, CRASH]))
+
+
+def test_in_any_order_a_script_runs_with_all_its_parts_and_none_outlasts_it():
+    returns = 0
+    for random in map(Random, range(150)):
+        site = running(*(replace(random.choice([HOUR, MINUTE]), restarts=1) for _ in range(3)))
+        for _ in range(60):
+            was_held = "held" in states(site)
+            _anything(site, random)
+            script, *others = site.state.jobs.values()
+            if script.is_finished:
+                assert all(it.is_finished or it.state == "stopping" for it in others)
+            elif not (script.cancelled or script.set_end):
+                assert all(it.cancelled or not it.is_finished for it in others)
+            if script.state == "queued":
+                assert all(it.holds for it in others if it.state == "held")
+                returns += was_held and "held" not in states(site)
+    assert returns > 10
