@@ -10,6 +10,7 @@ import pytest
 from hocket.cli.main import run
 from hocket.client import Client
 from hocket.slurm.control import scancel, scontrol
+from tests.slurm.spies import cancellations
 from tests.slurm.test_calendar import SCONTROL
 from tests.slurm.test_scripts import printed, shell
 from tests.waiting import DEADLINE_S, eventually
@@ -129,18 +130,29 @@ def test_named_jobs_are_cancelled_followers_first_and_the_caller_last(client, co
     eventually(lambda: {client.status(job).state for job in (running, own)} == {"running"})
     with (
         patch.dict(os.environ, HOCKET_JOB=own),
-        patch.object(Client, "cancel", autospec=True, side_effect=Client.cancel) as cancel,
+        cancellations() as asked,
     ):
         assert scancel([own, running, first, follower]) == 0
-    assert [call.args[1] for call in cancel.call_args_list] == [follower, first, running, own]
+    assert asked == [follower, first, running, own]
+
+
+def test_another_user_s_number_spoils_only_itself(client, commands):
+    line = "sbatch --parsable --hold --wrap true"
+    jobs = [printed(line), printed(f"HOCKET_USER=admin {line}"), printed(line)]
+    assert printed(f"squeue -h -o %i -j {','.join(jobs)}").split() == jobs[::2]
+    for options in "-s USR1", "":
+        done = shell(f"scancel {options} {' '.join(jobs)}")
+        assert done.returncode and f"job {jobs[1]}: job {jobs[1]} is another user's" in done.stderr
+    assert [client.status(job).state for job in jobs[::2]] == ["cancelled"] * 2
+    printed(f"HOCKET_USER=admin scancel {jobs[1]}")
 
 
 def test_hocket_cancel_takes_followers_first_too(client, commands):
     first = printed("sbatch --parsable --hold --wrap true")
     follower = printed(f"sbatch --parsable -d afterany:{first} --wrap true")
-    with patch.object(Client, "cancel", autospec=True, side_effect=Client.cancel) as cancel:
+    with cancellations() as asked:
         assert run(["cancel", first, follower]) == 0
-    assert [call.args[1] for call in cancel.call_args_list] == [follower, first]
+    assert asked == [follower, first]
 
 
 def test_scontrol_reads_how_a_job_is_named(client, commands):

@@ -6,7 +6,6 @@ import re
 import signal
 import subprocess
 from pathlib import Path
-from unittest.mock import patch
 
 import pytest
 
@@ -17,6 +16,7 @@ from hocket.model.errors import HocketError
 from hocket.slurm.columns import Field, Layout
 from hocket.slurm.control import scancel
 from hocket.slurm.job_words import clock
+from tests.slurm.spies import cancellations
 from tests.slurm.test_scripts import printed, shell
 from tests.waiting import DEADLINE_S, eventually
 
@@ -194,7 +194,7 @@ def test_scancel_cancels_no_more_than_slurm_would(client, commands):
 def test_scancel_lets_no_job_start_that_it_is_about_to_cancel(client, commands):
     line = "sbatch --parsable -J chain -d singleton {} --wrap true"
     jobs = [printed(line.format(options)) for options in ("--hold", "", "--array=1-50")]
-    with patch.object(Client, "cancel", autospec=True, side_effect=Client.cancel) as cancel:
+    with cancellations() as asked:
         assert scancel(["--me"]) == 0
-    assert [call.args[1] for call in cancel.call_args_list] == jobs[::-1]
+    assert asked == jobs[::-1]
     assert not client.jobs(JobQuery("active")).jobs

@@ -146,9 +146,15 @@ def signal_each(
     usual: Receivers = "all" if "full" in options else "script" if "batch" in options else "tasks"
     targets: dict[str, tuple[JobSummary | None, str]] = {}
     named_steps: dict[str, set[str]] = {}  # with the targets that may have each
+    refusals: dict[str, Refused] = {}  # each fails only its own job
     for name in job_ids(names) if names else [""]:
         job, number = split(name)
-        jobs = chosen([job] * bool(name))
+        try:
+            jobs = chosen([job] * bool(name))
+        except Refused as refusal:
+            if refusal.code != "forbidden":
+                raise
+            jobs, refusals[name], targets[name] = [], refusal, (None, number)
         if jobs and number.isdecimal() and "quiet" not in options:
             named_steps[name] = {f"{it.label}.{number}" for it in jobs}
         arrays = {words.array_id(it) for it in jobs if it.state not in PENDING and "_" in it.job}
@@ -162,7 +168,7 @@ def signal_each(
         """Gives the name back if the signal has reached a step."""
         job, number = targets[name]
         if job is None or job.state in PENDING:
-            raise Refused("conflict", f"job {split(name)[0]} is not running")
+            raise refusals.get(name) or Refused("conflict", f"job {split(name)[0]} is not running")
         to: Receivers = "script" if number == SCRIPT else "tasks" if number else usual
         step = int(number) if number.isdecimal() else None
 

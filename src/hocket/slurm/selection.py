@@ -13,7 +13,7 @@ from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, STATES_NAMED, JobDetail, JobQuery, JobSummary
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.batch import CLUSTER_NAME
-from hocket.model.errors import HocketError
+from hocket.model.errors import HocketError, complain
 from hocket.model.listings import RowQuery
 from hocket.slurm import job_words
 from hocket.slurm.environment import job_named
@@ -204,13 +204,19 @@ def _with_ids(client: Client, ids: Sequence[str], query: JobQuery) -> Iterator[J
 
 
 def _statuses(client: Client, ids: Sequence[str]) -> Iterator[JobSummary]:
-    """Of those that are known. An array stands for several of its elements."""
+    """Of those that are known. An array stands for several of its elements.
+
+    Another user's job is named on stderr and left out, unless all are.
+    """
+    foreign = 0
     for array, group in groupby(sorted(ids, key=id_order), lambda job: split_id(job)[0]):
         own = set(group)
         try:
             yield client.status(array if len(own) > 1 else min(own))
         except Refused as refusal:
-            if refusal.code != "not_found":
+            if refusal.code == "forbidden" and (foreign := foreign + len(own)) < len(ids):
+                complain(f"hocket: {refusal}, and is left out")
+            elif refusal.code != "not_found":
                 raise
 
 
