@@ -192,3 +192,14 @@ def test_a_failure_spares_the_jobs_that_run_there(site):
     states = [site.state.jobs[job].state for job in (running, *refused)]
     assert states == ["running", "queued", "queued"]
     assert site.running_hooks(0) == [("epilog", job) for job in refused]
+
+
+@pytest.mark.parametrize("away", [(), (1,)])
+@pytest.mark.parametrize("spec", [PAIR, replace(PAIR, process_per="job")])
+def test_a_restore_lets_no_server_start_without_the_other_s_prolog(site, spec, away):
+    job = site.start(spec, 0, 1)
+    site.end_hooks(0)
+    site.restore(site.back_up(), away)
+    site.end_hooks(1, failure="no IMEX")
+    site.hear(1)
+    assert not site.starts and site.state.jobs[job].holds == ("restore",)

@@ -146,6 +146,23 @@ def test_a_longer_limit_on_a_drained_server_puts_a_latest_start_off_once_that_is
     assert put_off_s == pytest.approx(HOUR_S, abs=60)
 
 
+def test_a_shorter_limit_does_not_let_another_job_s_late_launch_put_a_latest_start_off():
+    site = site_of(2)
+    site.do(commands.SetMaxDelay(0))
+    late, other, first = (
+        site.submit(JobSpec(("train",), 8, time_limit_s=limit_s), Conduct(DAY_S))
+        for limit_s in (HOUR_S, DAY_S, DAY_S)
+    )
+    site.run(30)
+    promised_s = site.state.jobs[first].standing.latest_start_s
+    view = view_of(site.planner, late)
+    placed = replace(view.placed, started_s=view.placed.started_s + 10)
+    site.planner.tell(replace(view, placed=placed))
+    site.planner.tell(view_of(site.planner, other, time_limit_s=2 * HOUR_S))
+    site.run(1)
+    assert site.state.jobs[first].standing.latest_start_s == promised_s
+
+
 @either_planner
 @pytest.mark.parametrize("ahead", [JobSpec(("train",), 40), ranged(32, 40)])
 def test_a_range_passes_any_number_of_jobs_that_cannot_fit(stands_in, ahead):
