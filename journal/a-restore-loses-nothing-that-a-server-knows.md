@@ -22,7 +22,7 @@ A fenced server that begins to tell is awaited again until its last page, so its
 
 | a late ticket's job is | then |
 | --- | --- |
-| unknown, or held | It comes back. If the fence had ended this very attempt on all its servers, that is adopted again, and its guessed charge replaced. |
+| unknown, or held | It comes back. If the fence had ended this very attempt, and no task was stopped for that, it is adopted again, and its guessed charge replaced. |
 | released | Nothing changes, since its attempts are numbered above any ticket's. The late attempt goes uncharged. |
 | finished, or in the history | Nothing changes. The log now remembers every number that it has made from a ticket, at a bit each. |
 
@@ -38,8 +38,11 @@ A set follows a restored part by `_call_back`, as it follows any other.
 - **A wrong guess.** The first form failed a script whose own exit was lost, though that exit may have asked for a requeue. Two old tests caught it. An end that rests on a lost exit is unknown, and is held.
 - **The cost.** A job that crashed as a person requeued it, and whose next attempt ran on a disk that is gone, now fails. It used to be held.
 - **Found by the runbook's own test.** A gang that had succeeded was failed for good by the fence of one of its servers. It now waits for that server.
+- **Found by random restores.** At first an attempt was judged again only if all its servers had been fenced. In 45 of 600 histories a gang that had ended stayed held, and its release would have run it again. A held job now keeps the ends that it was told (`Recovered.told`).
+
+`test_random_restores.py` plays those histories, with fences, returns and a late key in any order. In 6,000 no task started or was ended, and every job came back as it was, but for the case below.
 
 ## What is left
 
-A job that was running in the backup fails when its server is fenced, as it would with no restore. If it had in fact succeeded, the late ticket cannot change that, since its dependents and the history have acted on the failure.
+A job that was running in the backup, and may not run again, fails when its server is fenced, as it would with no restore. If it had in fact succeeded, the late ticket cannot change that, since its dependents and the history have acted on the failure.
 Holding it instead was not built: a release would run again a job that never allowed that.

@@ -101,6 +101,34 @@ def test_an_operator_who_does_not_wait_for_it_loses_no_proven_charge(site, order
     assert site.state_of(job) != "held" and site.charged_s() == 8 * 50
 
 
+@pytest.mark.parametrize(
+    "steps", [it for it in permutations("PFR") if it.index("F") < it.index("R")]
+)
+def test_a_gang_that_a_fence_has_ended_is_judged_again(site, steps):
+    """Its peer reports, and its other server is fenced and returns."""
+    job, backup = begin(site, replace(RESTARTS, accelerators=16), "running", 0, 1)
+    site.wait(50)
+    site.end(job)
+    before = seen(site, job)
+    site.reboot(1)
+    site.restore(backup, away=[0, 1])
+    for step in steps:
+        site.wait(10)
+        site.fence(1) if step == "F" else site.hear(int(step == "R"))
+    assert seen(site, job) == before
+
+
+def test_but_not_if_its_other_tasks_were_stopped_for_that(site):
+    job, backup = begin(site, replace(RESTARTS, accelerators=16), "running", 0, 1)
+    site.end(job, on=1)
+    site.reboot(1)
+    site.restore(backup, away=[1])
+    site.wait(10)
+    site.fence(1)
+    site.hear(1)
+    assert site.state_of(job) == "held" and site.refusal(commands.Release(job, "admin")) is None
+
+
 @known_bug("a fence fails the jobs that ran in the backup, and their true ends come too late")
 def test_a_job_that_ran_in_the_backup_gets_its_end_from_a_fenced_server(site):
     job, backup = begin(site, ONE, "running", 0)

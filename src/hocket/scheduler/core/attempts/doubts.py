@@ -7,12 +7,17 @@ out what really happened.
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from hocket.model.dependencies import SINGLETON
+from hocket.model.messages import TaskStatus
+from hocket.model.resources import SEATS
 from hocket.scheduler.core.attempts.transitions import Ending
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.tickets import Sighting
 
 CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
 
@@ -25,10 +30,36 @@ def is_end_unknown(state: State, job: Job) -> bool:
     return any(it and it.ended_uptime_s <= state.ledger.recovery.uptime_s for it in lost)
 
 
+def with_what_was_told(state: State, job: Job) -> Job:
+    """Keeps the known ends of an attempt that a fence has ended, so that it can be judged again.
+
+    Not if a task was still running, since that has been stopped for the loss.
+    """
+    found = job.recovered.found
+    if not job.restored or (found and found.ticket.attempt > job.attempt):
+        return job
+    told, late, ledger = dict[int, Sighting](), found.sightings if found else {}, state.ledger
+    for row in job.latest.rows:
+        server, times = state.servers[row.server], row.times
+        has_more = server.gap or server.unopened
+        if row.server in late or (has_more and row.exit and row.exit.cause == "lost"):
+            continue
+        if not times or times.ended_uptime_s > server.connected_s:
+            return job.with_recovered(found=None)
+        ago_s = max(0.0, ledger.at_s - times.ended_s)
+        seen = TaskStatus(job.id, job.attempt, row.exit, ran_s=times.ran_s, ended_ago_s=ago_s)
+        told[row.server] = Sighting(seen, ledger.uptime_s, SEATS[0], may_be_fenced=True)
+    if len(told) == job.latest.width:
+        return job
+    return job.with_recovered(told=told, found=found and replace(found, sightings=told | late))
+
+
 def must_wait(state: State, job: Job, ending: Ending) -> bool:
     """Whether the job, whose last task is gone, may have a later attempt in spite of this end."""
     if not job.restored:
         return False
+    if job.recovered.found:
+        return True
     rows: Iterable[Row] = job.latest.rows
     if ending == "cancel":
         return _may_have_run_again(job) and state.why_it_may_run(job.id) is not None

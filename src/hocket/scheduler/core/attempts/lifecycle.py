@@ -109,7 +109,7 @@ def end_attempt(state: State, job: Job) -> None:
         job = job.with_backoff(soon_faults=0, crashes=0, wait_s=0.0)
     elif not hardware.came_soon(job):
         job = job.with_backoff(soon_faults=0)
-    end = ending(state, job)
+    end = ending(state, job := doubts.with_what_was_told(state, job))
     if end == "fail" and doubts.is_end_unknown(state, job):
         end = "requeue"  # which holds it for an operator
     must_wait = doubts.must_wait(state, job, end)
@@ -120,12 +120,12 @@ def end_attempt(state: State, job: Job) -> None:
     else:
         job = outages.begin(state, job)
     ended_s = min(job.latest.ended_s, state.ledger.at_s)
-    job = replace(job, latest=job.latest.without_rows())
-    bad_servers.acquit(state, job)
-    state.changes.ended.append(job.id)
     if job.restored and (must_wait or end not in _OUTCOMES):
         job = job.with_attempt(held_end_s=ended_s)
         state.changes.doubted.append(job.id)
+    job = replace(job, latest=job.latest.without_rows())
+    bad_servers.acquit(state, job)
+    state.changes.ended.append(job.id)
     if must_wait and end == "cancel":
         holds.hold_cancelled(state, job)
     elif must_wait and end in _OUTCOMES:
@@ -266,11 +266,11 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
 def without_found(state: State, job: Job) -> Job:
     """An attempt that will not be adopted costs what its servers have told."""
     if not (found := job.recovered.found):
-        return job
+        return job.with_recovered(told=None) if job.recovered.told is not None else job
     ticket, booked_s = found.ticket, job.totals.accelerator_s + job.totals.core_s
     ran_s = math.fsum(each.task.ran_s or 0.0 for each in found.sightings.values())
     cost_s = ticket.charged_s + ran_s * (len(ticket.slots) or ticket.spec.cores or 1)
-    return book_late(state, job, max(0.0, cost_s - booked_s)).with_recovered(found=None)
+    return book_late(state, job, max(0.0, cost_s - booked_s)).with_recovered(found=None, told=None)
 
 
 def book_late(state: State, job: Job, cost_s: float) -> Job:

@@ -57,9 +57,11 @@ def note_found(state: State, job: Job, ticket: Ticket, sighting: Sighting, gap: 
         found = replace(known, ticket=latest, sightings=known.sightings | {ticket.server: sighting})
         is_news = _lives(found) and not _lives(known)
     else:
-        found, is_news = Found(ticket, ticket.server, {ticket.server: sighting}, gap.is_late), True
+        told = job.recovered.told if job.attempt == ticket.attempt else None
+        sightings = (told or {}) | {ticket.server: sighting}
+        found, is_news = Found(ticket, ticket.server, sightings, gap.is_late), True
     job = state.put_job(job.with_recovered(found=found))
-    if job.is_placed:
+    if job.is_placed and job.attempt < ticket.attempt:
         _end_the_earlier(state, job)
     if (job := state.jobs[job.id]).is_finished:
         return
@@ -85,6 +87,9 @@ def advance(state: State) -> None:
     heard, changes.heard = changes.heard, []
     for job_id in sorted({job for number in heard for job in state.awaiting.get(number, ())}):
         _try(state, job_id)
+    for job in filter(None, map(state.jobs.get, sorted(set(changes.doubted)))):
+        if job.recovered.told is not None:  # its fenced server may have returned already
+            _try(state, job.id)
     doubted, changes.doubted = changes.doubted, []
     if not state.awaits_a_server():
         _end_held(state, state.by_state["held"] if heard else doubted)
@@ -156,7 +161,7 @@ def _end_the_earlier(state: State, job: Job) -> None:
 
 def _try(state: State, job_id: str) -> None:
     job = state.jobs[job_id]
-    if not (found := job.recovered.found):
+    if job.is_placed or not (found := job.recovered.found):
         return
     ticket = found.ticket
     placement = Placement(unpacked(ticket.servers), ticket.slots)
@@ -217,7 +222,7 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
         job = validator.with_latest_kept(state, job)
     may_be_fenced = any(it.may_be_fenced for it in found.sightings.values())
     job = _as_it_was_placed(state, job, ticket)
-    job = job.with_recovered(may_be_fenced=may_be_fenced, ends_as=None)
+    job = job.with_recovered(may_be_fenced=may_be_fenced, ends_as=None, told=None)
     attempt = validator.new_attempt(state, job, placement, seats=seats)
     attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)
     age_s = max(0.0, ledger.at_s - ticket.placed_s)

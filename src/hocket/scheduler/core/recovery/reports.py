@@ -140,17 +140,21 @@ def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> 
         return
     if job.is_placed and job.attempt == ticket.attempt:
         adoption.catch_up(state, job, ticket)
-    elif (job.restored or job.may_have_run) and _is_news(state, job, ticket, gap):
+        if gap.is_late and sighting.task.exit and _was_fenced(job, ticket.server):
+            adoption.note_found(state, state.jobs[job.id], ticket, sighting, gap)
+    elif (job.restored or job.may_have_run) and _is_news(job, ticket):
         adoption.note_found(state, job, ticket, sighting, gap)
 
 
-def _is_news(state: State, job: Job, ticket: Ticket, gap: Gap) -> bool:
-    if job.attempt != ticket.attempt:
-        return job.attempt < ticket.attempt
-    if not (gap.is_late and job.may_have_run and job.latest.number == ticket.attempt):
-        return False
-    are_all_untold = all(state.servers[number].gap for number in job.placement.servers)
-    return bool(job.recovered.found) or (job.latest.outcome.lost is not None and are_all_untold)
+def _was_fenced(job: Job, number: int) -> bool:
+    rows = map(job.latest.rows.__getitem__, job.latest.lost_peers)
+    return any(row.server == number for row in rows)
+
+
+def _is_news(job: Job, ticket: Ticket) -> bool:
+    told = job.recovered.told
+    was_guessed = told is not None and ticket.server not in told
+    return job.attempt < ticket.attempt or (job.attempt == ticket.attempt and was_guessed)
 
 
 def _sighting(state: State, command: Reported, task: TaskStatus) -> Sighting:

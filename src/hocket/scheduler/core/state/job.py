@@ -25,7 +25,7 @@ from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.attempt import NO_ATTEMPT, Attempt, StopCause
 from hocket.scheduler.core.state.packed_specs import unpack
-from hocket.scheduler.core.state.tickets import Found
+from hocket.scheduler.core.state.tickets import Found, Sighting
 from hocket.scheduler.core.state.totals import NO_HABITS, NO_TOTALS, Habits, Totals
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
@@ -83,6 +83,8 @@ class Recovered(Struct, frozen=True, omit_defaults=True, gc=False):
     awaited: tuple[Dependency, ...] = ()  # as it was adopted; a release must wait for these again
     may_be_fenced: bool = False  # its latest attempt may have counted as lost, and been repeated
     ends_as: Literal["succeed", "fail"] | None = None  # once no later attempt can be found
+    # By server, the known ends of its latest attempt, while fenced servers may yet tell the others.
+    told: dict[int, Sighting] | None = None
     unopened: tuple[int, str] | None = None  # an attempt whose ticket needs a key, and its name
 
 
