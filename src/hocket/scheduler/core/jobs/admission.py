@@ -123,11 +123,12 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         job = replace(job, credentials=Issued(role, command.issued_ms))
     if spec.array or spec.dependency or spec.hold or job.may_repeat or rights.bars(state, job):
         _begin_held(state, replace(job, awaits=dependencies.of(spec) + namesakes), shared_bytes)
-        dependencies.begin(state, state.jobs[job.id], command.recalled)
     else:
         state.put_job(job)
     for each in others:
         _add_part(state, job, each)
+    # Last, since it may end the job, and drop the environment that its other parts share.
+    dependencies.begin(state, state.jobs[job.id], command.recalled)
     of_name = "It is held for an operator, since a restore may have forgotten a running namesake."
     notices = [calendar.notice(state, job), of_name * for_its_name, of_cores, of_set]
     notices += _of_quota(state, job), _of_saving(spec)
