@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from hocket.lab.lab import READY_TIMEOUT_S, lab_cluster
+from tests import raised_entries
 from tests.faults import hostile
 from tests.faults.clients import PYTHON_PATH
 from tests.faults.disks import Disk, LossyDisk
@@ -126,6 +127,7 @@ def _run(campaign: Campaign, folder: Path) -> None:
     with suppress(Missed):  # the checker names the jobs
         expect("the site's command to hear of every job", rig.has_told_all)
     rig.journal.append(ending)
+    assert not (raised := raised_entries.in_logs_of(rig.lab)), raised[0]
     if attacks := hostile.crashed():
         raise RuntimeError(f"the hostile user crashed in: {', '.join(attacks)}")
 

@@ -64,6 +64,7 @@ class MemoryStore:
     def __init__(self) -> None:
         self.truth = State()
         self.failure: OutcomeUnknown | None = None  # of every write
+        self.will_be_voided = lambda proposal: False
         self.lock = threading.Lock()
         self._keys = KeyValues(self._written)
 
@@ -79,7 +80,9 @@ class MemoryStore:
     def _written(self, put: Put) -> None:
         if put.key.startswith(b"hocket/log/"):
             with self.lock:
-                apply(self.truth, decode_entry(open_entry(put.key, put.value)))
+                entry = decode_entry(open_entry(put.key, put.value))
+                if not any(map(self.will_be_voided, entry.proposals)):
+                    apply(self.truth, entry)
 
 
 # What a request about a job must say, before it is looked at whose job that is.

@@ -2,15 +2,21 @@
 
 import asyncio
 from functools import partial
+from itertools import count
 from random import Random
 from unittest.mock import AsyncMock, patch
 
 from msgspec.structs import replace
 
+from hocket.model.formats import STATE
 from hocket.model.spec import JobSpec
 from hocket.scheduler import backup
 from hocket.scheduler.core.state.snapshot import CHUNK_BYTES, encode
+from hocket.scheduler.core.state.voids import Void
 from hocket.scheduler.history import backup_file
+from hocket.scheduler.replication.log import decode_entry
+from hocket.store import layout
+from hocket.store.managed import seed
 from hocket.store.managed.seed import VALUES_A_WRITE, with_lone_etcd
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
@@ -50,3 +56,21 @@ def test_a_backup_alone_gives_away_no_token_of_a_job_s_environment(tmp_path):
         asyncio.run(with_lone_etcd(tmp_path, None, partial(backup._replace_the_log, file)))
     found = b"".join(encode(asyncio.run(with_lone_etcd(tmp_path, file, backup._replay))))
     assert b"alice's secret" not in found
+
+
+def test_a_backup_leaves_out_an_entry_that_was_voided(tmp_path):
+    (site := Driver()).submit(JobSpec(("train",)), "sound")
+    site.submit(JobSpec(("train",)), "fatal")
+    fatal = decode_entry(site.entries[-1])
+    void = replace(fatal, position=fatal.position + 1, proposals=(), void=Void("a bug", ()))
+    keys = map(layout.entry_key, count(1))
+    entries = zip(keys, [*site.entries, STATE.encode(void)], strict=False)
+
+    async def replay(folder):
+        await seed.etcdctl(folder, "alarm", "list")  # which waits for it to listen
+        await seed.write(folder, ((key, layout.seal(key, entry)) for key, entry in entries))
+        return await backup._replay(folder)
+
+    state = asyncio.run(with_lone_etcd(tmp_path, None, replay))
+    assert [job.key for job in state.jobs.values()] == ["sound"]
+    assert (state.ledger.position, state.ledger.voids) == (void.position, 1)

@@ -24,6 +24,7 @@ from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import backup_file, copying
 from hocket.scheduler.history.records import Span
 from hocket.scheduler.replication.log import decode_entry, encode_entry
+from hocket.scheduler.replication.voiding import without_the_void
 from hocket.scheduler.upgrade import old_release
 from hocket.store import layout
 from hocket.store.managed import seed
@@ -145,8 +146,8 @@ async def _replay(folder: Path) -> State:
         for chunk in chunks:
             loader.feed(chunk)
         state = loader.finish()
-    for entry in entries[len(earlier) :]:
-        apply(state, decode_entry(entry))
+    for entry in without_the_void(map(decode_entry, entries[len(earlier) :])):
+        apply(state, entry)
     return state
 
 

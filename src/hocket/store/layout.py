@@ -17,6 +17,7 @@ RESTORED_KEY = b"hocket-restored"
 SOURCE_KEY = b"hocket-restored-from"  # the backup's digest, or "none" after a recovery
 MARK_KEY = b"hocket-generation"  # of the seed that this store began with
 HEAD_KEY = b"hocket/head"
+APPLIERS_KEY = b"hocket/appliers"  # the processes that may have applied the last entry
 MANIFEST_KEY = b"hocket/snapshot"
 DRAFT_KEY = b"hocket/draft"  # the position of the snapshot that was begun last
 WRITER_KEY = b"hocket/draft-writer"  # names that try, since one position may have several

@@ -59,7 +59,7 @@ def after_an_election(state, cluster, restored_s):
         return True
 
     log = Mock(append=append, restored_s=restored_s)
-    follower = Mock(state=state, position=state.ledger.position, applied_s=0.0)
+    follower = Mock(state=state, position=state.ledger.position, applied_s=0.0, failure="")
 
     async def stand():
         await Leadership(cluster, log, follower, Peers(0, 1, Mock()), lambda: 0.0, True)._stand(

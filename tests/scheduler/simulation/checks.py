@@ -155,12 +155,19 @@ class Checks:
     def written(self, put: Put) -> None:
         if not put.key.startswith(b"hocket/log/"):
             return
-        entry, ledger = decode_entry(open_entry(put.key, put.value)), self.truth.ledger
-        assert entry.position == ledger.position + 1, "P10: the log was overwritten"
-        assert entry.epoch >= ledger.epoch, "P4: a deposed leader wrote"
+        entry = decode_entry(open_entry(put.key, put.value))
+        assert not entry.void, f"an entry raised, and was voided: {entry.void}"
+        self.note_written(entry, self.truth.ledger.position)
+        self.apply_whole(entry)
+
+    def note_written(self, entry: Entry, after: int) -> None:
+        assert entry.position == after + 1, "P10: the log was overwritten"
+        assert entry.epoch >= self.truth.ledger.epoch, "P4: a deposed leader wrote"
         self.written_s = self._timeline.now_s
         self.latest_starts.written(entry.uptime_s, self.written_s)
         self._charges.written(entry)
+
+    def apply_whole(self, entry: Entry) -> None:
         self._apply(replace(entry, proposals=()))
         for proposal in entry.proposals:
             self._apply(replace(entry, proposals=(proposal,)))

@@ -95,6 +95,15 @@ class Node:
         self.loop.call_later(delay_s, arrive)
 
     async def _run(self, number: int, cluster: Cluster, client: StoreClient) -> None:
+        while True:
+            replica = self._new_replica(number, cluster, client)
+            async with asyncio.TaskGroup() as tasks:
+                running = tasks.create_task(replica.run())
+                await replica.must_be_replaced.wait()
+                running.cancel()
+            self._planner = PlannerHost(self._network.policy)
+
+    def _new_replica(self, number: int, cluster: Cluster, client: StoreClient) -> Replica:
         peers = _WatchedPeers(number, REPLICAS, partial(self._send, number))
         peers.timeline = self._network.timeline
         nonce = self._network.timeline.random.getrandbits(61)
@@ -104,7 +113,7 @@ class Node:
             cluster, Log(client), peers, self._play, self._clock, nonce, disk, power, relays
         )
         self._network.replicas.append(self.replica)
-        await self.replica.run()
+        return self.replica
 
     def _clock(self) -> float:
         return START_S + self.loop.time() + self.clock_error_s

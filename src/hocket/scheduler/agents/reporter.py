@@ -16,6 +16,7 @@ from hocket.model.api import Problem
 from hocket.model.bitmaps import Bitmap
 from hocket.model.messages import Status
 from hocket.scheduler.agents.session import Session
+from hocket.scheduler.core import bars
 from hocket.scheduler.core.recovery.reports import with_tickets_opened
 from hocket.scheduler.core.servers.in_bulk import GangStep, Return, digest_of, only_news
 from hocket.scheduler.core.servers.presence import consumed_by
@@ -91,7 +92,10 @@ class Reporter:
         """The session's latest status has news. If it is waiting already, it keeps its turn."""
         state = self._log_follower.state
         server = state.servers[session.server]
-        if only := only_news(state, server, session.holder, status):
+        only = only_news(state, server, session.holder, status)
+        if isinstance(only, Return) and bars.in_force(state, Attached.__name__):
+            only = None
+        if only:
             lane = self._returns if isinstance(only, Return) else self._gang_steps
         elif status.incarnation == server.incarnation:
             lane = self._others

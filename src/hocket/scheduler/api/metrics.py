@@ -17,6 +17,7 @@ from hocket.scheduler.api.calls import Services
 from hocket.scheduler.api.indexes.totals import Totals
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.api.tenant_metrics import TenantMetrics
+from hocket.scheduler.core import bars
 from hocket.scheduler.core.state.fault_rate import DAY_S
 from hocket.scheduler.core.state.job import Job
 from hocket.store import metrics as store_metrics
@@ -94,6 +95,10 @@ class Metrics(Collector):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
         meaning = "Times that its state differed from the other replicas', and was reloaded"
         yield CounterMetricFamily("hocket_divergences", meaning, replica.comparison.divergences)
+        meaning = "Entries of the log that raised, and were voided"
+        yield CounterMetricFamily("hocket_voids", meaning, replica.state.ledger.voids)
+        meaning = "Sources whose commands are refused for that"
+        yield GaugeMetricFamily("hocket_bars", meaning, value=len(bars.in_force(replica.state)))
         if not replica.failure:
             yield from self._of_the_cluster()
 

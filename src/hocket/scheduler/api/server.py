@@ -42,7 +42,7 @@ from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.shares import Kind, Shares
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.history import copying
-from hocket.scheduler.replication.proposals import UNKNOWN
+from hocket.scheduler.replication.proposals import UNKNOWN, RefusedByTheLog
 from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, STORE_SILENT_S, now_s
 from hocket.site.identity import Credential
 
@@ -180,15 +180,20 @@ class _Server:
         credential = self._authenticate(request, may_be_a_server=route in routes.FOR_HOOKS)
         self._check_not_halted("unavailable")
         self._services.replica.check_caught_up()
+        is_sure = False
         try:
             async with asyncio.timeout_at(request[_BEGAN_S] + REQUEST_S + LAST_WORD_S):
                 return _json(await self._call(route, request, credential))
+        except RefusedByTheLog:
+            is_sure = True
+            raise
         except TimeoutError:
             if route.method == "GET":
                 raise Refused("unavailable", "this replica could not answer in time") from None
             raise Refused(UNKNOWN.code, UNKNOWN.message) from None
         finally:  # no answer that was made from half an entry may leave
-            self._check_not_halted("unavailable" if route.method == "GET" else "unknown")
+            if not is_sure:
+                self._check_not_halted("unavailable" if route.method == "GET" else "unknown")
 
     def _check_store(self) -> None:
         if now_s() - self._services.replica.log_follower.unanswered_s > STORE_SILENT_S:

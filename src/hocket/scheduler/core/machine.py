@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
+from hocket.scheduler.core import bars
 from hocket.scheduler.core.attempts import (
     backoff,
     bad_links,
@@ -201,8 +202,12 @@ def apply(state: State, entry: Entry) -> Changes:
     bad_servers.try_again(state)
     bad_links.try_again(state)
     _follow_up(state)
+    if entry.void:
+        bars.note(state, entry.void)
     for proposal in entry.proposals:
+        changes.suspects = (proposal,)
         try:
+            bars.check(state, proposal.command)
             result = HANDLERS[type(proposal.command)](state, measuring.aged(proposal))
         except Refused as refusal:
             result = refusal.problem
@@ -213,6 +218,7 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.results[proposal.ticket] = result
         if ledger.agenda or changes.claimed or changes.parts:
             _follow_up(state)
+    changes.suspects = entry.proposals
     if resources.note_growth(state):
         _follow_up(state)
     ledger.recovery.quotas_in_doubt = (

@@ -3,6 +3,7 @@
 One write carries all of Hocket's safety: put entry n + 1 and move the head to it, provided that
 the head still names entry n and its epoch. An election is that same write with a higher epoch. So
 a deposed leader can add nothing, and a new one has necessarily applied everything before it.
+The one other way to append is to void the last entry: see `voiding`.
 
 Entries and snapshots never change, so they may be read from any member however stale. Only the
 head must be fresh, and it is read by a transaction, which goes through the store's own log.
@@ -25,6 +26,7 @@ from hocket.model.formats import STATE, Decoder
 from hocket.scheduler.core.state.commands import Agreeing, Entry
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.replication.voiding import Appliers
 from hocket.scheduler.upgrade import old_release
 from hocket.scheduler.upgrade.old_release import is_earlier_entry as is_earlier_entry
 from hocket.store.client import (
@@ -118,6 +120,7 @@ class Log:
 
     def __init__(self, store: Keys) -> None:
         self._store = store
+        self._appliers = Appliers(lambda guards, writes: store.transact(guards, writes))
         self._writer = b""  # the name of the last draft that was begun here
         self.upgraded_at = 0  # the last position that an earlier release has replayed for it
 
@@ -130,9 +133,20 @@ class Log:
         """Add an entry, if the last one has the epoch and position `after`."""
         position = after[1] + 1
         guard = Equals(HEAD_KEY, head_value(*after)) if position > 1 else Absent(HEAD_KEY)
-        key = entry_key(position)
-        writes = [Put(key, seal(key, entry)), Put(HEAD_KEY, head_value(epoch, position))]
-        return (await self._store.transact([guard], writes)).succeeded
+        return (await self._store.transact([guard], self._adding(epoch, position, entry))).succeeded
+
+    async def join_appliers(self, last: Entry) -> bool:
+        """Whether this process may apply the last entry. See `voiding`."""
+        return await self._appliers.join(head_value(last.epoch, last.position))
+
+    async def leave_appliers(self, void: Entry) -> None:
+        """Of the last entry, which raised here. If no other is left, this one voids it."""
+        writes = self._adding(void.epoch, void.position, STATE.encode(void))
+        await self._appliers.leave(head_value(void.epoch, void.position - 1), writes)
+
+    def _adding(self, epoch: int, position: int, entry: bytes) -> list[Put]:
+        key, head = entry_key(position), head_value(epoch, position)
+        return [Put(key, seal(key, entry)), Put(HEAD_KEY, head), self._appliers.only_me(head)]
 
     async def head(self, near: int = 0) -> int:
         """The position of the last entry, as of some moment during this call."""

@@ -1,11 +1,12 @@
 """The log follower: applies the log's entries to this replica's copy of the state.
 
-Nothing else changes that copy, on the leader or on any other replica.
+Nothing else changes that copy, on the leader or on any other replica. An entry that may yet be
+voided is *held* until it is known to stand: see `voiding`.
 
 Applying an entry must never raise. If it does all the same, the state holds half of that entry, and
 no rule says what the other half is. So the follower *halts*: it applies nothing more, and its
-replica does nothing but say so. Its process stays, and with it its member of the store, which a
-backup or a restore needs.
+replica does nothing but say so. A new replica takes its place if that may help. The process stays,
+and with it its member of the store, which a backup or a restore needs.
 """
 
 import asyncio
@@ -17,9 +18,11 @@ from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from hocket.model.errors import HocketError
+from hocket.scheduler import timeouts
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.state import Changes, State
+from hocket.scheduler.replication import voiding
 from hocket.scheduler.replication.log import (
     MOST_ENTRIES_A_READ,
     Log,
@@ -28,7 +31,7 @@ from hocket.scheduler.replication.log import (
     is_earlier_entry,
     position_of,
 )
-from hocket.scheduler.timeouts import RETRY_S, STORE_BEHIND_S, now_s
+from hocket.scheduler.timeouts import RETRY_S, STORE_BEHIND_S, WORD_AWAITED_S, now_s
 from hocket.store.gateway import OutcomeUnknown
 
 logger = logging.getLogger(__name__)
@@ -54,6 +57,12 @@ class Tail(NamedTuple):
         return Tail(self.size_bytes - earlier.size_bytes, self.replay_s - earlier.replay_s)
 
 
+class _Held(NamedTuple):
+    entry: Entry
+    size_bytes: int
+    since_s: float
+
+
 class _Halted(Exception):
     pass
 
@@ -70,6 +79,13 @@ def _reading(position: int) -> Iterator[None]:
         raise
     except Exception as error:
         raise Unreadable(f"what follows position {position} cannot be read: {error!r}") from error
+
+
+def _in_words(entry: Entry, error: Exception) -> str:
+    return (
+        f"this replica has halted, because it could not apply entry {entry.position} of the "
+        f"log ({type(error).__name__}: {str(error)[:200]}); an operator should see the runbook"
+    )
 
 
 class LogFollower:
@@ -95,6 +111,11 @@ class LogFollower:
         self.failure = ""  # why it has halted
         self.divergence = ""  # why its state is not to be used for now; see `comparison`
         self.halted = asyncio.Event()
+        self.on_halt: Callable[[], None] = lambda: None  # before any task can read half an entry
+        self._void: Entry | None = None  # of the entry that halted it, if that may be voided
+        self._held: _Held | None = None
+        self._is_hurried = False
+        self._advanced = asyncio.Event()
         self._log = log
         self._changed = changed
         self._thread_s = thread_s
@@ -124,21 +145,34 @@ class LogFollower:
         """A snapshot must be of a later position, or an earlier release's entry might follow it."""
         return self._log.upgraded_at
 
-    def absorb(self, data: bytes, decoded: Entry | None = None) -> None:
-        """Applies an entry that the leader has just committed.
+    def absorb(self, data: bytes) -> None:
+        """Applies an entry that the leader has just committed and applied.
 
         One that comes after a gap is kept while the store is read. Otherwise, under load, the
         entries that came during each reading would make the next gap.
         """
         with suppress(_Halted):
-            if self._apply_if_next(data, decoded):
+            if self._take_if_next(data, stands=True):
                 self.current_s = now_s()
             elif position_of(data) > self.position:
                 self._early.append(data)
                 self._wanted.set()
 
-    async def barrier(self) -> None:
-        """Return once the state holds everything that was committed before this call."""
+    def absorb_own(self, data: bytes, entry: Entry, tell_others: Callable[[], None]) -> None:
+        """Applies what this process has just appended. Others are told unless it raises."""
+        with suppress(_Halted):
+            if entry.position > self.position:
+                self._apply(entry, len(data), tell_others)
+                self.current_s = now_s()
+            elif not self.failure:
+                tell_others()
+
+    async def barrier(self, in_a_hurry: bool = False) -> None:
+        """Return once the state holds everything that was committed before this call.
+
+        `in_a_hurry` is for a caller who expects no word from the last entry's leader.
+        """
+        self._is_hurried |= in_a_hurry
         reader = asyncio.get_running_loop().create_future()
         self._readers[reader] = None
         self.unanswered_s = min(self.unanswered_s, now_s())
@@ -164,7 +198,20 @@ class LogFollower:
             for reader in readers:
                 if not reader.done():
                     reader.set_result(None)
+            self._is_hurried &= self._wanted.is_set()
             self.unanswered_s = now_s() if self._wanted.is_set() else math.inf
+
+    async def await_verdict(self) -> bool:
+        """After a halt: whether the entry that raised is void. It waits until that shows."""
+        while void := self._void:
+            with suppress(OutcomeUnknown):
+                await self._log.leave_appliers(void)
+                if following := await self._log.entries(void.position - 1, 1):
+                    return decode_entry(following[0]).void is not None
+                if (await self._log.manifest()).position >= void.position:
+                    break
+            await asyncio.sleep(timeouts.HEARTBEAT_S)
+        return False
 
     async def replay(self, until: int) -> State | None:
         """A second state, from the store alone. It is later than `until` if the snapshot is."""
@@ -176,53 +223,74 @@ class LogFollower:
         twin = LogFollower(self._log, lambda _: None, self._thread_s)
         while twin.position < self.position:
             if not await twin._read_up_to(self.position):
-                self.failure = twin.failure
-                self.halted.set()
+                self._halt(twin.failure)
                 return
-        self.state = twin.state
+        self.state, self._held = twin.state, None
         self.note_snapshot(twin.snapshot, self.applied.since(twin.tail))
         self._changed(None)
 
     async def _read_up_to(self, position: int) -> bool:
-        """False if it halts."""
+        """False if it halts. The entry at that position must be known to stand."""
         with _reading(self.position), suppress(_Halted):
             while (left := position - self.position) > 0:
-                self._entries_a_read = min(self._entries_a_read, left)
+                if self._held and left == 1:
+                    self._apply(self._held.entry, self._held.size_bytes)
+                    break
+                self._entries_a_read = min(self._entries_a_read, left - bool(self._held))
                 with suppress(OutcomeUnknown):
                     if await self._read_snapshot() or await self._read_entries():
                         continue
                 await asyncio.sleep(RETRY_S)
         return not self.failure
 
-    def _apply_if_next(self, data: bytes, decoded: Entry | None = None) -> bool:
+    def _take_if_next(self, data: bytes, stands: bool = False) -> bool:
+        """Applies the entry or holds it. It also tells what becomes of the one that is held."""
         if self.failure:
             raise _Halted
-        if (decoded.position if decoded else position_of(data)) != self.position + 1:
+        position, held = position_of(data), self._held
+        if held and position == held.entry.position and stands:
+            self._apply(held.entry, held.size_bytes)
+            return True
+        if position != self.position + 1 + bool(held):
             return False
-        began_s = self._thread_s()
-        entry = decoded or decode_entry(data)
+        entry = decode_entry(data)
+        if held and not entry.void:
+            self._apply(held.entry, held.size_bytes)
+        if stands or not voiding.may_be_voided(entry, self.state):
+            self._apply(entry, len(data))
+        else:
+            self._held = _Held(entry, len(data), now_s())
+        return True
+
+    def _apply(
+        self, entry: Entry, own_bytes: int, stands: Callable[[], None] = lambda: None
+    ) -> None:
+        if self.failure:
+            raise _Halted
+        began_s, may_be_voided = self._thread_s(), voiding.may_be_voided(entry, self.state)
         self.applied_s = self.advanced_s = now_s()
+        self._held = None
         try:
             changes = apply(self.state, entry)
         except Exception as error:
-            self._halt(entry, error)
+            self._halt(_in_words(entry, error))
+            logger.exception("Answering nothing from now on: %s.", self.failure)
+            self._void = voiding.void_of(entry, self.state, error) if may_be_voided else None
             raise _Halted from error
-        size_bytes = len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
+        stands()
+        size_bytes = own_bytes + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
         used_s = self._thread_s() - began_s
-        self.advanced_s += used_s  # the leader takes as long over it, and says nothing meanwhile
+        self.advanced_s += used_s  # the leader may take as long over its next
         replay_s = used_s + size_bytes / READ_BYTES_A_SECOND
         self.applied = Tail(self.applied.size_bytes + size_bytes, self.applied.replay_s + replay_s)
-        self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - len(data))
+        self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - own_bytes)
+        self._advanced.set()
         self._changed(changes)
-        return True
 
-    def _halt(self, entry: Entry, error: Exception) -> None:
-        self.failure = (
-            f"this replica has halted, because it could not apply entry {entry.position} of the "
-            f"log ({type(error).__name__}: {str(error)[:200]}); an operator should see the runbook"
-        )
-        logger.error("Answering nothing from now on: %s.", self.failure, exc_info=error)
+    def _halt(self, failure: str) -> None:
+        self.failure = failure
         self.halted.set()
+        self.on_halt()
 
     async def _catch_up(self) -> bool:
         with _reading(self.position), suppress(OutcomeUnknown, _Halted):
@@ -239,26 +307,44 @@ class LogFollower:
                 return False
             position, epoch, advanced_s = self.position, self.state.ledger.epoch, self.advanced_s
             while self.position < head:
-                if not (await self._read_entries() or await self._read_snapshot()):
+                if self._held and self._held.entry.position == head:
+                    await self._settle(self._held)
+                elif not (await self._read_entries() or await self._read_snapshot()):
                     return False
-            while self._early:
-                self._apply_if_next(self._early.popleft())
+            self._take_early()
             if (self.position, self.state.ledger.epoch) == (position + 1, epoch):
                 # A leader that died while appending leaves one entry, which is no sign of life.
-                self.advanced_s = max(advanced_s, self.current_s)
+                self.advanced_s = max(advanced_s + self.advanced_s - self.applied_s, self.current_s)
             self.current_s = now_s()
             return True
         return False
 
+    def _take_early(self) -> None:
+        while self._early:
+            self._take_if_next(self._early.popleft(), stands=True)
+
+    async def _settle(self, held: _Held) -> None:
+        """Takes one step towards applying the last entry, or learning that it is void."""
+        self._take_early()
+        is_due = self._is_hurried or now_s() - held.since_s > WORD_AWAITED_S
+        if self._held is held and (is_due or self.current_s == -math.inf):
+            if await self._log.join_appliers(held.entry) and self._held is held:
+                self._apply(held.entry, held.size_bytes)
+        elif self._held is held:
+            self._advanced.clear()
+            await timeouts.wait(self._advanced, RETRY_S)
+        if self._held is held and not await self._read_entries():
+            await self._read_snapshot()
+
     async def _read_entries(self) -> bool:
         limit, self._entries_a_read = self._entries_a_read, 1
-        entries = await self._log.entries(self.position, limit)
+        entries = await self._log.entries(self.position + bool(self._held), limit)
         self._entries_a_read = min(2 * limit, MOST_ENTRIES_A_READ)
         if entries and is_earlier_entry(entries[0]):
             return await self._load(await self._log.manifest())
         turn_ends_bytes = self.log_bytes + BYTES_A_TURN
         for entry in entries:
-            self._apply_if_next(entry)
+            self._take_if_next(entry)
             if self.log_bytes > turn_ends_bytes:
                 await asyncio.sleep(0)
                 turn_ends_bytes = self.log_bytes + BYTES_A_TURN
@@ -272,7 +358,7 @@ class LogFollower:
         state = await self._log.load_snapshot(manifest)
         if not state or state.ledger.position <= self.position:
             return False
-        self.state = state
+        self.state, self._held = state, None
         self.note_snapshot(manifest, self.applied)
         self.applied_s = self.advanced_s = now_s()
         logger.info("Loaded the snapshot at position %d, to catch up with the log.", self.position)

@@ -11,16 +11,20 @@ in turn. So it is read back here, and refused.
 import asyncio
 import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from msgspec import MsgspecError, Raw, msgpack
 
 from hocket.model.api import Problem
-from hocket.scheduler.core.state.commands import Command, Proposal, Result
+from hocket.scheduler.core.bars import BARRED
+from hocket.scheduler.core.state.commands import Command, Proposal, Refused, Result
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.waiting import Waiting
 
 UNKNOWN = Problem("unknown", "the request may or may not take effect; it is safe to look or retry")
+_VOIDED = Problem(
+    "unavailable", "this replica is starting afresh, after another's request met a bug"
+)
 MOST_A_FORWARD = 128
 FORWARD_BYTES = 16 << 20  # well within what a peer reads
 MOST_COMMAND_BYTES = 1_550_000  # etcd takes a write of 1.5 MiB
@@ -28,6 +32,10 @@ MOST_COMMAND_BYTES = 1_550_000  # etcd takes a write of 1.5 MiB
 logger = logging.getLogger(__name__)
 
 _read_back = msgpack.Decoder(Proposal).decode
+
+
+class RefusedByTheLog(Refused):
+    """A proposal's own result, which holds even if this replica has halted since."""
 
 
 def _encoded(proposal: Proposal) -> Raw | Problem:
@@ -76,6 +84,15 @@ class Proposals:
             self._epoch = epoch
             self._unsent = dict.fromkeys(self._pending)
             self._flush()
+
+    def give_up(self, barred: Container[int] | None) -> None:
+        """This replica has halted. If that entry was voided, these are the tickets to blame.
+
+        A void ends its epoch, so nothing that is pending here will then take effect.
+        """
+        for ticket in list(self._pending):
+            refusal = UNKNOWN if barred is None else BARRED if ticket in barred else _VOIDED
+            self._settle(ticket, refusal)
 
     def _flush(self) -> None:
         unsent = [self._pending[ticket][0] for ticket in self._unsent if ticket in self._pending]

@@ -37,6 +37,7 @@ from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.core.state.server import PowerOrder
 from hocket.scheduler.core.state.tickets import Submission, Ticket
 from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
+from hocket.scheduler.core.state.voids import Void
 
 SERVERS_A_COMMAND = 4096
 
@@ -662,6 +663,7 @@ class Entry(Struct, frozen=True, array_like=True):
     counted_s: float | None = None  # see `Leadership.uptime_s`; older entries have only a date
     other_clocks_s: tuple[float, ...] = ()  # how far ahead of `at_s` each is that disagrees
     agreeing: Agreeing = "few"  # of all replicas' clocks, those in reach that show `at_s`
+    void: Void | None = None  # of the entry before this one
 
     @property
     def uptime_s(self) -> float:

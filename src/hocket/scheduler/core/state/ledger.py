@@ -21,6 +21,7 @@ from hocket.scheduler.core.state.recovery import Recovery
 from hocket.scheduler.core.state.server import Lag, PowerOff
 from hocket.scheduler.core.state.spent import Spent
 from hocket.scheduler.core.state.times import Downtime
+from hocket.scheduler.core.state.voids import Bar
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
@@ -105,6 +106,8 @@ class Ledger(Struct):
     former_sizes: FormerSizes | None = None
     unanswered: tuple[Unanswered, ...] = ()
     tap: SiteTap = field(default_factory=SiteTap)
+    voids: int = 0  # how many entries have raised, and were voided
+    bars: tuple[Bar, ...] = ()  # for the latest of them
 
     @property
     def restored_s(self) -> int:

@@ -16,7 +16,7 @@ from hocket.model.planning import Holder, RecipeLearned
 from hocket.model.usage import cores_of, loans_of
 from hocket.scheduler.core.state.array_index import ArrayIndex, element_bytes, unmade_state
 from hocket.scheduler.core.state.attempt import Row
-from hocket.scheduler.core.state.commands import Refused, Result
+from hocket.scheduler.core.state.commands import Proposal, Refused, Result
 from hocket.scheduler.core.state.counters import ServerCounters
 from hocket.scheduler.core.state.interning import interned
 from hocket.scheduler.core.state.job import PLACED, Job
@@ -57,6 +57,7 @@ class Changes:
     claimed: list[int] = field(default_factory=list)  # changed servers whose claims await a look
     parts: dict[str, None] = field(default_factory=dict)  # of sets, that await a look
     side_effects: int = 0  # about how many jobs it changed that no command named
+    suspects: tuple[Proposal, ...] = ()  # that are to blame, if it raises now
 
 
 class State:
