@@ -3,6 +3,8 @@
 With `--stream`, each seed mixes a few features, or those of `--features`; the totals say how often
 each pair has met. `--fresh` begins at a random seed, and `--workers` bounds the processes.
 With `--commands`, random commands of every kind go to the bare state machine instead.
+With `--pairs` or `--longest`, pairs of a job's fields or the longest values go through the API.
+With `--voids`, commands raise, on all replicas or only on some.
 With `--stops`, half of the jobs can save a checkpoint, and planners try to stop any job.
 With `--declines`, tasks also decline such stops, and users ask again.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
@@ -28,6 +30,8 @@ from functools import partial
 
 from bench.tiny import add_tiny
 from tests.scheduler.generated.checks import check_commands
+from tests.scheduler.generated.longest import check_longest
+from tests.scheduler.generated.pairs import check_pairs
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.features import features
 from tests.scheduler.simulation.histories import simulate_history
@@ -35,6 +39,7 @@ from tests.scheduler.simulation.moves import simulate_moves
 from tests.scheduler.simulation.racks import simulate_racks
 from tests.scheduler.simulation.stream import simulate_stream
 from tests.scheduler.simulation.sweeps import simulate_sweeps
+from tests.scheduler.simulation.voids import simulate_voids
 from tests.scheduler.simulation.world import (
     simulate,
     simulate_limits,
@@ -46,6 +51,9 @@ from tests.scheduler.simulation.world import (
 KINDS: dict[str, Callable[[int], Checks]] = {
     "stream": simulate_stream,
     "commands": check_commands,
+    "pairs": check_pairs,
+    "longest": check_longest,
+    "voids": simulate_voids,
     "stops": partial(simulate, stops=True),
     "declines": partial(simulate, stops=True, decline_chance=0.25),
     "limits": simulate_limits,
