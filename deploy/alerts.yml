@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: "The state of {{ $labels.instance }} has differed from the other replicas'."
           runbook: A replica has diverged
+      - alert: HocketEntryWasVoided
+        expr: max(hocket_bars) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A command met a bug, and its like are refused. `hocket doctor` says which."
+          runbook: An entry was voided
       - alert: HocketStoreMemberIsOut
         expr: hocket_store_member_votes == 0
         for: 5m

@@ -1,4 +1,4 @@
-"""One real replica on simulated time, which is asked through the API's own decoding and handlers."""
+"""One real replica on simulated time, asked through the API's own decoding and handlers."""
 
 import asyncio
 import logging

@@ -1,4 +1,4 @@
-"""No pair of fields, and no field's longest value, makes a replica raise or refuse its own command."""
+"""No pair of fields, and no longest value, makes a replica raise or refuse its own command."""
 
 import pytest
 

@@ -100,7 +100,7 @@ class LogFollower:
         `thread_s` tells the processor time that has been used. A simulation has none.
         """
         self.state = State()
-        self.applied_s = now_s()  # when it applied the last entry or snapshot
+        self.applied_s = now_s()  # when it first had the last entry or snapshot that it has applied
         self.advanced_s = now_s()  # the same, unless that was no sign of a live leader
         self.current_s = -math.inf  # when it last had all of the log, as far as it knew
         self.unanswered_s = math.inf  # since when callers of `barrier` have waited in vain
@@ -268,8 +268,8 @@ class LogFollower:
         if self.failure:
             raise _Halted
         began_s, may_be_voided = self._thread_s(), voiding.may_be_voided(entry, self.state)
-        self.applied_s = self.advanced_s = now_s()
-        self._held = None
+        self.applied_s = self._held.since_s if self._held and not entry.void else now_s()
+        self.advanced_s, self._held = now_s(), None
         try:
             changes = apply(self.state, entry)
         except Exception as error:
@@ -306,6 +306,7 @@ class LogFollower:
                 await asyncio.sleep(STORE_BEHIND_S)
                 return False
             position, epoch, advanced_s = self.position, self.state.ledger.epoch, self.advanced_s
+            before = self.applied
             while self.position < head:
                 if self._held and self._held.entry.position == head:
                     await self._settle(self._held)
@@ -314,7 +315,9 @@ class LogFollower:
             self._take_early()
             if (self.position, self.state.ledger.epoch) == (position + 1, epoch):
                 # A leader that died while appending leaves one entry, which is no sign of life.
-                self.advanced_s = max(advanced_s + self.advanced_s - self.applied_s, self.current_s)
+                self.advanced_s = max(
+                    advanced_s + self.applied.since(before).replay_s, self.current_s
+                )
             self.current_s = now_s()
             return True
         return False
