@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import pytest
 
+from hocket.cli import doctor
 from hocket.client import Refused
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
@@ -42,6 +43,9 @@ def test_a_request_that_raises_is_refused_outright_and_shown(served, monkeypatch
         body = request(served.http(served.site.person("admin"), replica), "GET", "/metrics")[1]
         assert b"hocket_voids_total 1.0" in body and b"hocket_bars 1.0" in body
     assert len(served.client().jobs().jobs) == 3
+    (shown,) = (it for it in doctor._cluster(served.site) if it.check == "log")
+    assert "voided, because of OverflowError at test_halting.py" in shown.what
+    assert "in Submit" in shown.what and "of alice" in shown.what and "secret" not in shown.what
 
 
 @pytest.mark.plants_a_bug

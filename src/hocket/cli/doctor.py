@@ -304,6 +304,8 @@ def _cluster(site: Site) -> Iterator[Finding]:
     if lacking := [replica.name for replica in view.replicas if replica.lacks_power_command]:
         what = f"no server is switched off under {words.listing(lacking)} as leader"
         yield Finding("problem", f"{what}; copy fencing.toml there, and restart it", "fencing")
+    report = "please report this bug, with the replicas' logs"
+    yield from (Finding("warning", f"{void}; {report}", "log") for void in view.voids)
     yield from _finished_jobs(view)
     yield from _lacking_keys(view)
     if view.unheard_server:

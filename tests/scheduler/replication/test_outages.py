@@ -239,7 +239,7 @@ def test_an_outage_is_a_gap_between_two_entries(counted_s, missed_s, is_elected,
 def test_nothing_that_waited_goes_into_the_entry_that_shows_an_outage() -> None:
     async def lead() -> None:
         leader = leader_of(site)
-        leader._log_follower.configure_mock(spare_bytes=1, divergence="")
+        leader._log_follower.configure_mock(spare_bytes=1, divergence="", failure="")
         leader._commit = commit
         take_over(leader, site, commands.Reported(0, 0, ALIVE))
         for gap_s in 20.0, 1.0:

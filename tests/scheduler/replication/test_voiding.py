@@ -112,13 +112,25 @@ def some_command(kind):
     raise AssertionError(f"no {kind.__name__} could be made")
 
 
+def _is_like(command, fatal):
+    """A report has aged by the time that its handler gets it."""
+    match command, fatal:
+        case commands.Reported(), commands.Reported():
+            return command.status.incarnation == fatal.status.incarnation
+        case commands.GangProgressed(), commands.GangProgressed():
+            return command.part == fatal.part
+        case commands.Attached(), commands.Attached():
+            return command.incarnations == fatal.incarnations
+    return command == fatal
+
+
 @pytest.mark.parametrize("kind", HANDLERS, ids=lambda kind: kind.__name__)
 def test_with_a_bug_in_any_kind_of_command_other_users_jobs_go_on(kind):
     fatal = some_command(kind)
     with closing(Site()) as site:
         sender = [site.leader, site.follower][len(kind.__name__) % 2]
         running = site.ask(site.other, commands.Submit("carol", "before", LONG)).job
-        site.plant(lambda command: command == fatal)
+        site.plant(lambda command: _is_like(command, fatal))
         beside = site.send(site.other, commands.Submit("carol", "beside", SHORT))
         assert site.ask(sender, fatal) == bars.BARRED
         assert site.ask(site.other, fatal, within_s=1) == bars.BARRED

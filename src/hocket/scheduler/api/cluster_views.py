@@ -10,6 +10,7 @@ from hocket.model.relays import FIRST_RELAY, holder_name
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.indexes.totals import NOTHING, Holder, Totals
 from hocket.scheduler.api.shares import in_slices
+from hocket.scheduler.core import bars
 from hocket.scheduler.core.jobs.history import last_serial, unstored_at
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -66,6 +67,7 @@ def cluster(
         lacking_keys=sorted(state.logins.keys.keys() - (ledger.keys or replica.keys.names)),
         lacking_ticket_keys=sorted(set(ledger.recovery.ticket_keys) - set(ledger.keys)),
         lent_accelerators=state.borrowed_by.total(),
+        voids=[bars.in_words(state, bar) for bar in bars.recent(state)],
         pods=pods,
         cores=ledger.cluster.cores,
         relays=[_relay(replica, number) for number in range(len(replica.relays.addresses))],

@@ -45,7 +45,7 @@ def source_of(state: State, command: Command) -> Source:
     if name := getattr(about, "job", None):
         owner = job.user if (job := state.jobs.get(name)) else ""
         return Source(kind, by or getattr(command, "by", owner), f"job {name}")
-    if (number := getattr(command, "server", None)) in range(len(state.servers)):
+    if (number := getattr(command, "server", -1)) in range(len(state.servers)):
         name, is_its_own = state.server_name(number), isinstance(command, commands.Reported)
         return Source(kind, by or name, name, number if is_its_own else None)
     return Source(kind, by, _request(command))
