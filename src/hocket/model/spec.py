@@ -54,7 +54,7 @@ AbandonedAfter = Annotated[float, Meta(ge=1, le=3600)]
 
 ProcessPer = Literal["auto", "accelerator", "server", "job"]
 
-DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
+DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for their usual one
 MOST_PRIORITY = 1000
 MOST_VARIABLES = 8192
 ABANDONED_AFTER_S = 120.0

@@ -102,6 +102,27 @@ def test_members_and_their_tenant_keep_to_each_other(site: Driver) -> None:
     site.submit(JobSpec(("x",), tenant="other"), user="bob")
 
 
+def test_a_user_s_tenant_never_changes_by_itself(site: Driver) -> None:
+    def payer() -> str:
+        return site.state.jobs[site.submit(SPEC)].spec.tenant
+
+    site.do(SetMembers("speech", ("bob",)), SetMembers("vision", ("alice",)))
+    assert payer() == "vision"
+    site.do(SetMembers("speech", ("bob", "alice")))
+    site.submit(JobSpec(("x",), tenant="speech"))
+    assert payer() == "vision"
+    site.do(SetMembers("vision", ()), SetMembers("vision", ("alice",)))
+    assert payer() == "vision"
+    site.do(SetMembers("vision", ("bob",)))
+    assert payer() == "speech"
+
+
+def test_submission_asks_if_it_is_not_clear_who_pays(site: Driver) -> None:
+    site.do(SetMembers("speech", ("alice",)), SetMembers("vision", ("alice",)))
+    assert "speech and vision" in site.do(Submit("alice", "key", SPEC)).message
+    site.submit(JobSpec(("x",), tenant="vision"), "key")
+
+
 def test_a_user_may_raise_a_priority_only_as_far_as_the_tenant_allows(site: Driver) -> None:
     def refusal(user: str, priority: int) -> str | None:
         spec = JobSpec(("x",), priority=priority)

@@ -4,6 +4,7 @@ from hocket.scheduler.upgrade.records import Record, Snapshot
 
 
 def migrate(whole: Snapshot) -> None:
+    _keep_usual_tenants(whole.ledger)
     for reading in whole.ledger["history"]["readings"].values():
         migrate_reading(reading)
     _pack_revived(whole.ledger["recovery"])
@@ -14,6 +15,13 @@ def _pack_revived(recovery: Record) -> None:
     for word, bit in (divmod(int(name), 64) for name in names):
         words[word] = words.get(word, 0) | 1 << bit
     recovery["revived"] = words
+
+
+def _keep_usual_tenants(ledger: Record) -> None:
+    """0.5 charged a job that named none to the first tenant that had its user."""
+    for tenant, users in ledger["members"].items():
+        for account in filter(None, map(ledger["accounts"].get, users)):
+            account.setdefault("usual_tenant", tenant)
 
 
 def migrate_reading(reading: Record) -> None:
