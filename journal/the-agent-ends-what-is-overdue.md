@@ -16,6 +16,6 @@ The first try waited for the cgroup to be empty, and its test hung. A shim trace
 ## What it leaves
 
 - A restarted agent may have missed an extension, so it enforces no limit until the scheduler has named one. For a gang it then counts from that moment, since nothing recorded when the gang began.
-- A job with no limit whose shim hangs keeps its slots until it is cancelled.
+- A job with no limit whose shim hangs, or any whose shim hangs as it starts, keeps its slots until it is cancelled.
 
 It costs one wake-up a second for each task, and one request a second while a task ends. The tests are in `tests/agent/executor/test_overdue.py`.

@@ -99,6 +99,27 @@ def test_a_cancelled_task_ends_though_it_halts_its_shim(unstarted, scheduler):
     assert "its shim hung" in scheduler.exit_of("1").detail
 
 
+HALTS_NEW_SHIMS = """
+import signal
+from hocket.agent.executor import runner
+def halted(*arguments, sound=runner.spawn_shim):
+    (shim := sound(*arguments)).send(signal.SIGSTOP)
+    return shim
+runner.spawn_shim = halted
+"""
+
+
+def test_a_task_can_be_cancelled_though_its_shim_stands_still_as_it_starts(unstarted, scheduler):
+    unstarted.program = IN_A_HURRY + "pass" + HALTS_NEW_SHIMS + unstarted.program
+    unstarted.start(scheduler)
+    scheduler.desire(launch(script="sleep 600", grace_s=1))
+    agent = psutil.Process(unstarted.process.pid)
+    eventually(lambda: any(it.status() == psutil.STATUS_STOPPED for it in agent.children()))
+    scheduler.desire(launch(script="sleep 600", grace_s=1, stop=True))
+    end = scheduler.exit_of("1")
+    assert end.cut_short or not end.is_success
+
+
 def has_ended(process):
     try:
         return process.status() == psutil.STATUS_ZOMBIE

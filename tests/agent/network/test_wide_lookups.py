@@ -2,7 +2,7 @@
 
 import asyncio
 import socket
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 
@@ -32,7 +32,11 @@ def test_an_agent_looks_up_only_the_peers_that_did_not_know_their_addresses():
         patch.object(runner, "Meter", return_value=AsyncMock()),
         patch.object(runner, "SpineFinder") as finder,
     ):
-        asyncio.run(runner.NetworkRunner._measure(Mock(), launch(peers=peers), adopted=False))
+        asyncio.run(
+            runner.NetworkRunner._measure(
+                AsyncMock(_inner=Mock(), _watched=MagicMock()), launch(peers=peers), adopted=False
+            )
+        )
     look_up.assert_called_once_with("gpu2")
     found = {socket.inet_ntoa(it): peer.server for it, peer in finder.call_args.args[1].items()}
     assert found == {"10.0.0.2": 1, "10.0.0.3": 2, "10.0.0.4": 3}

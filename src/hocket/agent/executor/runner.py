@@ -78,7 +78,7 @@ from hocket.agent.shim.stopwatch import boot_s
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.telemetry.processes import cpu_of_children_s
-from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
+from hocket.agent.timeouts import ACCOUNT_AGAIN_S, OVERDUE_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
 from hocket.model.errors import HocketError
 from hocket.model.messages import (
     MAX_LOG_CHUNK_BYTES,
@@ -445,7 +445,7 @@ class ProcessRunner:
         task.channel = Channel(task.shim.channel, task.shim.plans)
         task.lifetime = lifetimes.so_far(task.shim)
         self._routes.follow(launch)
-        await _readable(task.shim.bell)
+        await _first_ring(task.shim, called_off)
         if _has_no_writer(task.shim.bell) and task.entry not in self._host.table.entries():
             await self._start_again_later(task, task.shim, task.channel)
             return
@@ -601,6 +601,18 @@ def _set_deadline(task: _Task, orders: Orders, started_s: float) -> None:
     task.stops.deadline.take_orders(orders)
     if not orders.get("awaits_peers"):
         task.stops.deadline.begin(started_s)
+
+
+async def _first_ring(shim: ShimHandle, called_off: asyncio.Future[None]) -> None:
+    """One that is late after its start was called off counts as started, so it can be stopped."""
+    rung = asyncio.create_task(_readable(shim.bell))
+    try:
+        await _either(rung, called_off)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(OVERDUE_S):
+                await rung
+    finally:
+        rung.cancel()
 
 
 async def _outcome_of(shim: ShimHandle, on_news: Callable[[], None]) -> Exit | None:
