@@ -29,11 +29,10 @@ from hocket.model.planning import (
     RunningJobs,
     Waiting,
 )
-from hocket.scheduler.timeouts import BEST_FIT_S
+from hocket.scheduler.timeouts import BEST_FIT_S, WITHHELD_S
 
 Treatment = Literal["plain", "withheld"]
 
-WITHHELD_S = 3600.0
 MOST_AT_ONCE = 20  # within `BEST_FIT_S`; more suggest that the fault is not in a job
 
 

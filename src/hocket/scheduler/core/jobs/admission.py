@@ -104,6 +104,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
+    if rights.tenants_of(state, user) == [spec.tenant]:
+        account.usual_tenant = spec.tenant
     if is_kept_for_good(state, key):
         account.kept_keys.add(key)
     job_id = str(ledger.next_job)
@@ -283,9 +285,20 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
         raise Refused("forbidden", f"there is no tenant {spec.tenant}; {lists}")
     own = rights.tenants_of(state, user)
     if own and spec.tenant == DEFAULT_TENANT and DEFAULT_TENANT not in own:
-        spec = replace(spec, tenant=own[0])
+        spec = replace(spec, tenant=_usual_tenant(state, user, own))
     rights.check_tenant(state, user, spec)
     return spec
+
+
+def _usual_tenant(state: State, user: str, own: list[str]) -> str:
+    """A further tenant leaves it alone, as a further account does under Slurm."""
+    account = state.ledger.accounts.get(user)
+    if account and account.usual_tenant in own:
+        return account.usual_tenant
+    if own[1:]:
+        advice = "say which pays, with --tenant or sbatch's --account"
+        raise Refused("forbidden", f"{user} is a member of {words.listing(sorted(own))}; {advice}")
+    return own[0]
 
 
 def tenants_open_to(state: State, user: str) -> tuple[str, ...]:

@@ -37,6 +37,7 @@ class Account(Struct):
     failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
     busy_until_s: float = 0.0  # see `pacing`
     prologs: FailedPrologs | None = None
+    usual_tenant: str = ""  # the only one that they were a member of, at their last such submission
 
 
 class FormerSizes(Struct, frozen=True, array_like=True):
