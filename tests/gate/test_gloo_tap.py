@@ -121,6 +121,27 @@ def test_a_destroyed_group_is_gone_so_that_the_next_training_can_meet(tmp_path):
 
 
 @needs("torch")
+@pytest.mark.parametrize("ending", ["main()", "kept = main()"])
+def test_a_rank_may_end_with_a_collective_that_it_never_awaited(tmp_path, ending):
+    script = f"""
+        def main():
+            distributed.init_process_group("gloo")
+            model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
+            model(torch.ones(2)).sum().backward()
+            if not rank:
+                wait_for("leaving")
+                time.sleep(3)  # the later it is, the further the other has got with its exit
+            work = distributed.reduce(total := torch.ones(1), 0, async_op=True)
+            open(f"{{folder}}/leaving", "w").close() if rank else work.wait()
+            assert rank or total == 2
+            distributed.destroy_process_group()
+            return model
+        {ending}
+    """
+    run_pair(tmp_path, script)
+
+
+@needs("torch")
 def test_a_late_rank_does_not_wait_for_a_store_whose_host_has_finished(tmp_path):
     script = """
         connect = distributed_c10d._new_process_group_helper

@@ -10,7 +10,6 @@ import hashlib
 import os
 import signal
 import sys
-import time
 import traceback
 import weakref
 from collections.abc import Callable
@@ -24,13 +23,13 @@ from torch.distributed import distributed_c10d
 
 from hocket.gate import operators
 from hocket.gate.collectives import Member, Sends
+from hocket.gate.gloo_waiter import Waiter
 from hocket.gate.job_servers import listed
 from hocket.gate.operators import Call
 from hocket.gate.rank_places import RankPlaces
 from hocket.gate.tap_file import FOLDER_VARIABLE, Communicator, Transfer
 from hocket.gate.tap_writer import TapWriter, now_us
 
-_EXIT_WAITS_S = 1.0
 _STORE_ANSWERS = timedelta(seconds=3)
 
 
@@ -44,7 +43,7 @@ class _Group:
         self._ranks, self._places = distributed.get_process_group_ranks(group), world.places
         self.name = _digest(world.name, group.group_name, *self._ranks)
         self.me = Member(group.rank(), len(self._ranks), is_gloo=True)
-        self.issued = 0
+        self.issued, self.waiter = 0, Waiter()
         self._is_here: bool | None = None
 
     def is_on_one_server(self) -> bool:
@@ -60,7 +59,6 @@ class _Tap:
         self._pid = 0  # of the process that made it, since a forked one needs its own
         self._world: _World | None = None  # none while it is off
         self._groups: weakref.WeakKeyDictionary[object, _Group] = weakref.WeakKeyDictionary()
-        self._under_way: set[object] = set()
 
     def join(self, world: distributed.ProcessGroup | None) -> None:
         """Call it before that group becomes the default.
@@ -81,7 +79,7 @@ class _Tap:
             self._writer, self._pid = TapWriter(os.environ[FOLDER_VARIABLE]), os.getpid()
             if is_first:
                 operators.watch(self._watch)
-                atexit.register(self._let_callbacks_end)
+                atexit.register(Waiter.stop_all)
         self._world = _World(name, places)
 
     def give_up(self, error: Exception) -> None:
@@ -114,34 +112,24 @@ class _Tap:
         ready_us = now_us()
         place, held_us = (key, group.issued, group.name, me.rank), writer.hold(key, ready_us)
 
-        def write(_: object = None) -> None:
+        def write() -> None:
             for peer, sent_bytes in sends:
                 writer.write(Transfer(*place, peer, sent_bytes, ready_us, held_us, now_us()))
-            self._under_way.discard(write)
 
-        return partial(self._when_done, call, write)
+        return partial(self._when_done, call, group, write)
 
-    def _when_done(self, call: Call, write: Callable[[], None], result: Any) -> None:
-        """Sends and reduce-scatters have no future, so unless awaited they seem to take no time."""
+    def _when_done(self, call: Call, group: _Group, write: Callable[[], None], result: Any) -> None:
+        """A send or a reduce-scatter allows one wait, so unless awaited it seems to take none."""
         try:
             work = distributed.Work.unbox(result[-1] if type(result) is tuple else result)
             if call.is_awaited:
                 work.wait()
             elif call.name != "send" and "reduce_scatter" not in call.name:
-                future = work.get_future()
-                self._under_way.add(write)
-                future.add_done_callback(write)
+                group.waiter.add(work, write)
                 return
         except Exception as error:  # the job learns of a failure from its own wait
             _raise_if_the_job_s(error)
         write()
-
-    def _let_callbacks_end(self) -> None:
-        """One that gloo's thread begins while Python is ending would abort the process."""
-        until_s = time.monotonic() + _EXIT_WAITS_S
-        while self._under_way and time.monotonic() < until_s:
-            time.sleep(0.001)
-        time.sleep(0.01)
 
 
 def _own_store(world: distributed.ProcessGroup) -> Any:
