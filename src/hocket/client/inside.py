@@ -80,7 +80,7 @@ def lost_servers() -> tuple[int, ...]:
 
 def next_step_number() -> int | None:
     """From the shim on the job's first server. It waits for that for as long as the job lasts."""
-    return Teller(_shim_on(0).tell).tell(steps.News("counting")).step_number
+    return Teller(_shim_on(0).tell).tell(steps.News("asking", counts_a_step=True)).step_number
 
 
 @cache

@@ -6,8 +6,8 @@
     lost      a step's server has gone, or the wait for its start was given up
     warned    it has had the job's warning, and asks whether that is because the job has finished
     finished  that it has; this is for the other servers, whose time limit then fails nothing
-    asking    which servers a job with `--no-kill` has lost, and whether the job has been signalled
-    counting  it runs on another server, and needs the number of the job's next step
+    asking    which servers a job with `--no-kill` has lost, whether the job has been signalled, and
+              for an srun on another server the number of its step
 
 So whether the job has succeeded does not rest on its script's care with exit codes. A process that
 is killed leaves its steps open, and then a server that is found lost counts as having had work.

@@ -148,9 +148,10 @@ class Accepted(Struct, frozen=True):
 class News(Struct, frozen=True):
     """What the job itself tells the shim on its first server. See `client.step_news`."""
 
-    what: Literal["open", "over", "refused", "lost", "warned", "finished", "asking", "counting"]
+    what: Literal["open", "over", "refused", "lost", "warned", "finished", "asking"]
     node_rank: Position = 0  # of the step that was refused or lost
     is_gone: bool = False  # with `lost`: so is that server's shim, and not only the step
+    counts_a_step: bool = False  # with `asking`: it needs the number of the job's next step
     # With `over`: when the first of those steps' processes failed, by the job's clock, if one did.
     failed_s: float = 0.0
     quiet_s: float = 0.0  # for how long they had printed nothing by then; see `client.standstill`
@@ -160,7 +161,7 @@ class Heard(Struct, frozen=True):
     has_finished: bool = False  # in answer to `warned`: the job's command has ended well
     lost: tuple[int, ...] = ()  # to `asking`: the node ranks that the job goes on without
     is_signalled: bool = False  # to `asking`: the job is ending, and its script cannot go on
-    step_number: int | None = None  # to `counting`
+    step_number: int | None = None  # to `counts_a_step`, which a shim of 0.5 passes over
 
 
 class ShimRequest(Struct, frozen=True):

@@ -302,11 +302,11 @@ class Steps:
         return {}
 
     def _hear(self, teller: str, body: Json) -> Json:
+        if body["what"] == "asking" and body.get("counts_a_step"):
+            return {"step_number": count_a_step(self._orders["batch"])}
         if body["what"] == "asking":
             lost = () if self.news.is_held else self.news.seen_gone.union(self.peers.lost)
             return {"lost": sorted(lost), "is_signalled": not self.news.holds_back}
-        if body["what"] == "counting":
-            return {"step_number": count_a_step(self._orders["batch"])}
         if body["what"] in ("warned", "finished"):
             self.news.has_finished |= body["what"] == "finished" and not self._orders["processes"]
             return {"has_finished": self.news.has_finished}
