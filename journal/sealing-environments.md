@@ -51,4 +51,4 @@ That is 1% of a replica's thread at 500 submissions a second. A cache of opened 
 The leader's one new entry moved a test's snapshot to just after a value had been changed in place, and the snapshot took the wrong value. Digests hash only the records that were
 replaced, so that could always have happened until the next full pass, and would have spread to every replica that started later. A snapshot's records are now hashed anew before it is published.
 
-Jobs from before the upgrade keep their clear pieces in the store until they finish. A backup seals those, but not the environments that formats 1 and 5 kept inside a job's spec.
+Environments from before the upgrade were at first left in the clear. They are [now sealed](bugs/old-environments-stay-in-the-clear.md) as the state is opened.

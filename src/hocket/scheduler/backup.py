@@ -118,7 +118,7 @@ def _publish(draft: Path, target: Path) -> None:
 
 async def _replace_the_log(target: Path, folder: Path, keys: Keys = PUBLIC_KEYS) -> Span:
     etcdctl = partial(seed.etcdctl, folder)
-    if (state := await _replay(folder)).ledger.position:
+    if (state := await _replay(folder, keys)).ledger.position:
         state.logins.seal_the_rest(keys)
         await etcdctl("alarm", "disarm")  # the store may be full
         for prefix in layout.LOG_PREFIX, layout.CHUNK_PREFIX:
@@ -130,7 +130,7 @@ async def _replace_the_log(target: Path, folder: Path, keys: Keys = PUBLIC_KEYS)
     return Span.of(state.ledger.history)
 
 
-async def _replay(folder: Path) -> State:
+async def _replay(folder: Path, site_keys: Keys = PUBLIC_KEYS) -> State:
     manifest = layout.Manifest()
     for _, value in await seed.read(folder, layout.MANIFEST_KEY):
         manifest = layout.open_manifest(value)
@@ -140,7 +140,7 @@ async def _replay(folder: Path) -> State:
     entries = [layout.open_entry(*entry) async for entry in seed.read_range(folder, *keys)]
     earlier = list(takewhile(old_release.is_earlier_entry, entries))
     if earlier or old_release.is_earlier_snapshot(chunks):
-        state = await old_release.upgraded(chunks, earlier)
+        state = await old_release.upgraded(chunks, earlier, site_keys)
     else:
         loader = snapshot.Loader()
         for chunk in chunks:

@@ -23,6 +23,7 @@ from typing import Protocol
 from msgspec import Raw, msgpack
 
 from hocket.model.formats import STATE, Decoder
+from hocket.scheduler.core.state import sealing
 from hocket.scheduler.core.state.commands import Agreeing, Entry
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
@@ -118,7 +119,9 @@ def _is_published(manifest: Manifest) -> Guard:
 class Log:
     """The log's operations on the store. Any call may raise `OutcomeUnknown`."""
 
-    def __init__(self, store: Keys) -> None:
+    def __init__(self, store: Keys, site_keys: sealing.Keys = sealing.PUBLIC_KEYS) -> None:
+        """`site_keys` seal what an earlier release left in the clear."""
+        self._site_keys = site_keys
         self._store = store
         self._appliers = Appliers(lambda guards, writes: store.transact(guards, writes))
         self._writer = b""  # the name of the last draft that was begun here
@@ -177,7 +180,7 @@ class Log:
             return None
         if not chunks or old_release.is_earlier_snapshot(chunks):
             entries = await self._earlier_entries(manifest.position)
-            state = await old_release.upgraded(chunks, entries)
+            state = await old_release.upgraded(chunks, entries, self._site_keys)
             self.upgraded_at = max(self.upgraded_at, state.ledger.position)
             return state
         loader = Loader()

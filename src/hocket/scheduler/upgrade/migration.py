@@ -7,13 +7,15 @@ from msgspec import msgpack
 
 from hocket.model.formats import STATE
 from hocket.model.frames import HEADER_BYTES, frame
+from hocket.scheduler.core.state import logins
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.upgrade import old_history
-from hocket.scheduler.upgrade.records import Record, Snapshot, jobs, ledger, servers
+from hocket.scheduler.upgrade.records import Record, Snapshot, environments, jobs, ledger, servers
 
 _RECORDS_A_STEP = 100
 
 
-def snapshot(data: bytes) -> Iterator[bytes]:
+def snapshot(data: bytes, keys: Keys = PUBLIC_KEYS) -> Iterator[bytes]:
     """Pieces for a `Loader`. Each takes little time to make, and many are empty."""
     whole = Snapshot()
     for part in _parts(data):
@@ -24,13 +26,18 @@ def snapshot(data: bytes) -> Iterator[bytes]:
     head = {"ledger": whole.ledger, "servers": whole.servers, "finished": whole.finished}
     yield _part("_Head", **head)
     yield _part("_Recipes", recipes=whole.recipes)
-    yield _part("_Logins", pieces=list(whole.logins.items()))
     yield _part("_Scripts", texts=list(whole.scripts.items()))
+    digests = list(whole.logins)
+    for first in range(0, len(digests), _RECORDS_A_STEP):
+        pieces = {it: whole.logins.pop(it) for it in digests[first : first + _RECORDS_A_STEP]}
+        yield _part("_Logins", pieces=list(logins.sealed(pieces, keys).items()))
     names = list(whole.jobs)
     for first in range(0, len(names), _RECORDS_A_STEP):
-        some = [whole.jobs.pop(name) for name in names[first : first + _RECORDS_A_STEP]]
+        some, pieces = [whole.jobs.pop(name) for name in names[first : first + _RECORDS_A_STEP]], {}
         for job in some:
             jobs.migrate(job)
+            pieces |= environments.take_out(job, keys)
+        yield _part("_Logins", pieces=list(pieces.items()))
         yield _part("Jobs", jobs=some)
 
 

@@ -1,8 +1,8 @@
 """Has the earlier releases replay their logs, each in a process of its own.
 
 Users and agents have acted on what each entry did, so only the rules of its time may apply it. Each
-release hands a snapshot to the next. The result depends on nothing but the log, so every replica
-gets the same state. Nothing is written to the store, so a crash at any moment costs only time.
+release hands a snapshot to the next. The result depends only on the log and the site's key, so
+every replica gets the same state. Nothing is written to the store, so a crash costs only time.
 """
 
 import asyncio
@@ -18,6 +18,7 @@ from msgspec import msgpack
 
 from hocket.model.formats import STATE
 from hocket.model.frames import HEADER_BYTES
+from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.upgrade import migration
@@ -58,11 +59,13 @@ def is_earlier_snapshot(chunks: Sequence[bytes]) -> bool:
     return bool(chunks) and chunks[0][HEADER_BYTES] in STATE.earlier
 
 
-async def upgraded(chunks: Sequence[bytes], entries: Sequence[bytes]) -> State:
+async def upgraded(
+    chunks: Sequence[bytes], entries: Sequence[bytes], keys: Keys = PUBLIC_KEYS
+) -> State:
     """Today's state, after an earlier release's snapshot, if any, and its entries since."""
     logger.info("Opening an earlier release's state, with %d entries of its log.", len(entries))
     loader = Loader()
-    for piece in migration.snapshot(await replayed(chunks, entries)):
+    for piece in migration.snapshot(await replayed(chunks, entries), keys):
         loader.feed(piece)
         await asyncio.sleep(0)  # so that the replica's member of the store is looked after
     return loader.finish()

@@ -3,7 +3,7 @@
 The variables are dealt by name into a few pieces, and a job lists its pieces' digests. So a sweep
 that changes one variable for each job shares the other pieces. A piece holds secrets, so it is
 sealed before it enters the log, opened only for a launch, and dropped with the last unfinished job
-that has it. Pieces from release 0.4 and earlier are in the clear.
+that has it. Only a ticket can still bring one in the clear, from release 0.4 or earlier.
 """
 
 import hashlib
@@ -29,6 +29,12 @@ def split(user: str, variables: Mapping[str, str], keys: Keys) -> Pieces:
         dealt[zlib.crc32(name.encode()) % PIECES][name] = variables[name]
     sealed = (keys.seal("environment", msgpack.encode(some)) for some in dealt if some)
     return {hashlib.sha256(msgpack.encode(user) + it).digest()[:DIGEST_BYTES]: it for it in sealed}
+
+
+def sealed(pieces: Pieces, keys: Keys) -> Pieces:
+    """Under the same digests, with those sealed that were in the clear."""
+    clear = {digest: piece for digest, piece in pieces.items() if not key_name(piece)}
+    return pieces | {digest: keys.seal("environment", piece) for digest, piece in clear.items()}
 
 
 class Logins:
@@ -57,8 +63,7 @@ class Logins:
 
     def seal_the_rest(self, keys: Keys) -> None:
         """For a copy that is only to be saved."""
-        clear = {digest: piece for digest, piece in self.pieces.items() if not key_name(piece)}
-        self.pieces |= {digest: keys.seal("environment", it) for digest, it in clear.items()}
+        self.pieces = sealed(self.pieces, keys)
 
     def has_the_rest(self, login: bytes, pieces: Pieces) -> bool:
         return all(digest in pieces or digest in self.pieces for digest in _digests(login))
