@@ -8,14 +8,14 @@ import pytest
 from hocket.model.api import Acknowledgement
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import bars
+from hocket.scheduler.core import bars, machine
 from hocket.scheduler.core.machine import HANDLERS
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.generated.site import CLUSTERS, GeneratedSite
 from tests.scheduler.invariants import contents
-from tests.scheduler.simulation.voids import BuggyWorld, simulate_voids
+from tests.scheduler.simulation.voids import BuggyWorld, Planted, simulate_voids
 
 pytestmark = pytest.mark.plants_a_bug
 
@@ -266,6 +266,18 @@ def test_the_site_goes_on_though_the_leader_dies_as_an_entry_raises(site):
     site.send(site.follower, FATAL)
     site.wait(5)
     site.undo()
+    site.wait(30)
+    with the_bug():
+        assert not any(node.replica.failure for node in site.network.nodes)
+
+
+@known_bug("a raise for which no command is to blame halts the replicas")
+def test_the_site_goes_on_though_the_passing_of_time_raises(site, monkeypatch):
+    def ring_alarms(state):
+        if site.here() is not None and state.ledger.uptime_s > 10:
+            raise Planted
+
+    monkeypatch.setattr(machine, "_ring_alarms", ring_alarms)
     site.wait(30)
     with the_bug():
         assert not any(node.replica.failure for node in site.network.nodes)

@@ -114,7 +114,7 @@ class LogFollower:
         self.on_halt: Callable[[], None] = lambda: None  # before any task can read half an entry
         self._void: Entry | None = None  # of the entry that halted it, if that may be voided
         self._held: _Held | None = None
-        self._is_hurried = False
+        self._in_a_hurry = 0  # callers of `barrier`
         self._advanced = asyncio.Event()
         self._log = log
         self._changed = changed
@@ -172,7 +172,7 @@ class LogFollower:
 
         `in_a_hurry` is for a caller who expects no word from the last entry's leader.
         """
-        self._is_hurried |= in_a_hurry
+        self._in_a_hurry += in_a_hurry
         reader = asyncio.get_running_loop().create_future()
         self._readers[reader] = None
         self.unanswered_s = min(self.unanswered_s, now_s())
@@ -181,6 +181,7 @@ class LogFollower:
             await reader
         finally:
             self._readers.pop(reader, None)
+            self._in_a_hurry -= in_a_hurry
 
     async def serve_barriers(self) -> None:
         """Serves the callers of `barrier`.
@@ -198,7 +199,6 @@ class LogFollower:
             for reader in readers:
                 if not reader.done():
                     reader.set_result(None)
-            self._is_hurried &= self._wanted.is_set()
             self.unanswered_s = now_s() if self._wanted.is_set() else math.inf
 
     async def await_verdict(self) -> bool:
@@ -329,7 +329,7 @@ class LogFollower:
     async def _settle(self, held: _Held) -> None:
         """Takes one step towards applying the last entry, or learning that it is void."""
         self._take_early()
-        is_due = self._is_hurried or now_s() - held.since_s > WORD_AWAITED_S
+        is_due = self._in_a_hurry or now_s() - held.since_s > WORD_AWAITED_S
         if self._held is held and (is_due or self.current_s == -math.inf):
             if await self._log.join_appliers(held.entry) and self._held is held:
                 self._apply(held.entry, held.size_bytes)
