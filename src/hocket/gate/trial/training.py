@@ -16,6 +16,7 @@ def main(backend: str, steps: int) -> None:
     device = torch.device("cuda", int(os.environ["LOCAL_RANK"])) if on_gpu else torch.device("cpu")
     if on_gpu:
         torch.cuda.set_device(device)
+    torch.set_num_threads(1)  # on a busy machine, threads that wait for each other take seconds
     distributed.init_process_group(backend)
     torch.manual_seed(0)
     width = 512 if on_gpu else 64
