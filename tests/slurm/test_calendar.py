@@ -60,6 +60,20 @@ def test_srun_runs_in_a_reservation_and_pools_show_their_limits(client, commands
     printed(f"{pool} --usual-limit none --longest-limit none")
 
 
+def test_only_a_job_that_names_no_limit_gets_the_usual_one(client, commands):
+    def limit_h(option):
+        job = printed(f"sbatch --parsable --hold --gpus=1 {option} --wrap=true")
+        return client.status(job).time_limit_s / 3600
+
+    printed(f"{(pool := f'{HOCKET} pool {client.pools()[0].name}')} --usual-limit 1h")
+    try:
+        assert [*map(limit_h, ["", "-t 0", "--time=UNLIMITED"])] == [1, 8760, 8760]
+        printed(f"{pool} --longest-limit 2d")
+        assert [*map(limit_h, ["", "--time=infinite"])] == [1, 48]
+    finally:
+        printed(f"{pool} --usual-limit none --longest-limit none")
+
+
 @pytest.mark.parametrize("more", ["Flags=DAILY", "Licenses=x", "Users=-bob", "StartTime=soon"])
 def test_what_a_reservation_cannot_be_is_refused(client, commands, more):
     assert shell(f"{SCONTROL} create reservation {WINDOW} {more}").returncode == 1

@@ -10,7 +10,7 @@ from hocket.cli.submit import make_spec
 from hocket.client import Client, JobSpec, OutcomeUnknown, Unavailable
 from hocket.slurm import main
 from tests.slurm.test_scripts import output, printed, shell, submit
-from tests.waiting import DEADLINE_S
+from tests.waiting import DEADLINE_S, eventually
 
 pytestmark = pytest.mark.usefixtures("commands")
 
@@ -44,6 +44,22 @@ def test_no_way_to_submit_ignores_the_lines(line: str, capsys: pytest.CaptureFix
     assert run(["submit", "--hold", *line.split()]) == 1
     assert "would ignore the #SBATCH lines" in capsys.readouterr().err
     assert run(["submit", "--hold", "--process-per=server", *line.split()]) == 0
+
+
+def test_a_script_that_is_resized_gets_every_node_that_its_tasks_need(client: Client) -> None:
+    script = "\n#SBATCH -N1 --ntasks-per-node=4 --gpus-per-task=1\nsrun printenv SLURM_NODEID"
+    assert sorted(output(client, submit(script, "-n 8 job.sh"))) == [*"00001111"]
+    assert "--gpus-per-node" in shell("hocket submit -n 8-16 job.sh").stderr
+
+
+def test_scontrol_requeues_an_array_s_running_elements(client: Client) -> None:
+    array = submit("\n#SBATCH --gpus=1 --array=0-2%2 --requeue\nsleep 600")
+    first, second, third = (f"{array}_{index}" for index in range(3))
+    eventually(lambda: {client.status(it).state for it in (first, second)} == {"running"})
+    printed(f"scontrol requeue {array}")
+    for job in first, second:
+        assert any("requeue" in event.what for event in client.status(job).history)
+    assert client.status(third).attempt < 2
 
 
 def test_nor_does_a_script_that_is_found_on_the_path() -> None:

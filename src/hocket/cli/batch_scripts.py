@@ -57,6 +57,10 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
     if given.get("min_accelerators") and "ntasks" in options:
         raise HocketError("with a range of sizes, use --ntasks-per-node in place of --ntasks")
     fields = job_fields(script, command, options, pools, note)
+    is_spread = fields["accelerators"] != given.get("accelerators", fields["accelerators"])
+    if is_spread and given.get("min_accelerators"):
+        advice = "give a range of --nodes with --gpus-per-node"
+        raise HocketError(f"the script's tasks do not fill their servers, so for a range, {advice}")
     tell_if_no_gpu(fields["accelerators"], options, pools, note)
     if "restarts" in given:
         fields["batch"]["only_if_lost"] = False

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from hocket.client.logins import login_variables
+from hocket.model import words
 from hocket.model.batch import KILL_WAIT_S, OF_A_COMPONENT, SERVING_SCRIPT
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool, PoolView
@@ -24,7 +25,7 @@ from hocket.slurm.commands import SBATCH, overridden
 from hocket.slurm.early_checks import check_steps, needs_runtime
 from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.node_ranges import allocate_range
-from hocket.slurm.options import Options, cannot_honour, is_on, number, time_limit_s
+from hocket.slurm.options import UNLIMITED_S, Options, cannot_honour, is_on, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
 from hocket.slurm.shape import GPU_OPTIONS, gpu_counts, gpu_type, wants_no_gpus
 
@@ -203,7 +204,7 @@ def allocation_fields(
         "command": list(command),
         "name": options.get("job-name", Path(command[0]).name),
         "pool": None if pool is pools[0] else pool.name,
-        "time_limit_s": time_limit_s(options.get("time", "0")),
+        "time_limit_s": _limit_s(options, pool, tell),
         "grace_s": min(KILL_WAIT_S, pool.most_grace_s if isinstance(pool, PoolView) else math.inf),
         "priority": _priority(options),
         "hold": "hold" in options,
@@ -222,6 +223,15 @@ def allocation_fields(
             raise cannot_honour(f"--dependency={dependency}", "it has no delay after a job")
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
     return fields, allocation._replace(tasks=allocation.tasks[:fewest_nodes])
+
+
+def _limit_s(options: Options, pool: Pool, tell: Tell) -> float | None:
+    """None leaves it to the pool, which would give its usual limit even to `--time=UNLIMITED`."""
+    if (limit_s := time_limit_s(options.get("time", "0"))) or "time" not in options:
+        return limit_s
+    if longest_s := pool.longest_limit_s:
+        tell(f"Its time limit is {words.duration(longest_s)}, the longest that its pool allows.")
+    return (longest_s or UNLIMITED_S) if pool.usual_limit_s else None
 
 
 def _borrows(options: Options, pool: Pool, allocation: Allocation, tell: Tell) -> bool:

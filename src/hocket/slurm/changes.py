@@ -15,11 +15,9 @@ from hocket.model.dates import parse_next_date
 from hocket.model.errors import HocketError
 from hocket.model.job_control import JobChange
 from hocket.slurm.binding import hosts_in
-from hocket.slurm.options import cannot_honour, time_limit_s
+from hocket.slurm.options import UNLIMITED_S, cannot_honour, time_limit_s
 from hocket.slurm.selection import job_ids
 from hocket.slurm.whole_arrays import change_all_of
-
-UNLIMITED_S = 365 * 86_400  # as in Slurm
 
 _SYNONYMS = {
     **dict.fromkeys(["reservation", "res"], "reservationname"),

@@ -139,7 +139,8 @@ def scontrol(arguments: Sequence[str]) -> int:
                 list(for_each(job_ids(words), partial(_release, client)))
         case ["requeue" | "hold" as verb, *words]:
             with Client.for_site() as client:
-                list(for_each(job_ids(words), getattr(client, verb)))
+                act = client.hold if verb == "hold" else partial(_requeue, client)
+                list(for_each(job_ids(words), act))
         case ["create" | "update" | "delete" as verb, *_]:
             change(verb, arguments[1:], "quiet" in options)
         case _:
@@ -147,6 +148,10 @@ def scontrol(arguments: Sequence[str]) -> int:
             can += "requeue, hold, release, create, update, delete and write batch_script"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
     return 0
+
+
+def _requeue(client: Client, job: str) -> None:
+    change_all_of(client, job, client.requeue, lambda it: not it.array and it.state == "running")
 
 
 def _requeue_own_job() -> None:

@@ -112,6 +112,9 @@ def number(options: Options, name: str, least: int = 1) -> int | None:
     return int(text)
 
 
+UNLIMITED_S = 365 * 86_400  # as in Slurm
+
+
 def time_limit_s(text: str) -> int | None:
     """Reads M, M:S, H:M:S, D-H, D-H:M or D-H:M:S. None is no limit."""
     if text.upper() in ("UNLIMITED", "INFINITE", "-1"):
