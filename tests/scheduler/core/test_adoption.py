@@ -269,7 +269,7 @@ def client_of(site, user):
         call.job, call.indexes = AsyncMock(side_effect=site.state.job), Indexes(replica)
         return asyncio.run(job_lists.list_jobs(call))
 
-    me = SimpleNamespace(name=user, operator=False)
+    me = SimpleNamespace(name=user, operator=False, server=False)
     client = SimpleNamespace(jobs=page, whoami=lambda: me)
     client.all_jobs = partial(Client.all_jobs, client)
     return client
