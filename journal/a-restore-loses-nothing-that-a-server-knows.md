@@ -22,7 +22,7 @@ A fenced server that begins to tell is awaited again until its last page, so its
 
 | a late ticket's job is | then |
 | --- | --- |
-| unknown, or held | It comes back. If the fence had ended this very attempt, and no task was stopped for that, it is adopted again, and its guessed charge replaced. |
+| unknown, or held | It comes back. If the fence had ended this very attempt, and no task was stopped for that, it is adopted again, and pays what it cost beyond the guess. A first form took the guess back, and the simulation saw booked usage fall. |
 | released | Nothing changes, since its attempts are numbered above any ticket's. The late attempt goes uncharged. |
 | finished, or in the history | Nothing changes. The log now remembers every number that it has made from a ticket, at a bit each. |
 

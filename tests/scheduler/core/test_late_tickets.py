@@ -5,9 +5,12 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.api import NewServer
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.core.recovery.reports import with_tickets_opened
+from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.sealing import Keys
 from tests.known_bugs import known_bug, the_bug
@@ -127,6 +130,44 @@ def test_but_not_if_its_other_tasks_were_stopped_for_that(site):
     site.fence(1)
     site.hear(1)
     assert site.state_of(job) == "held" and site.refusal(commands.Release(job, "admin")) is None
+
+
+@pytest.mark.parametrize("backed_up", ["absent", "waiting", "running"])
+def test_a_server_that_was_moved_tells_what_it_ran_under_its_old_number(site, backed_up):
+    job, backup = begin(site, ONE, backed_up, 0)
+    site.wait(50)
+    site.end(job)
+    before, add = seen(site, job), commands.AddServer(NewServer("server0", rack=1))
+    site.do(commands.RemoveServer(0), add)
+    site.agents[4] = site.agents.pop(0)
+    site.reboot(4)
+    site.settle()
+    marks = commands.Revoke(site.state.ledger.revoked_ms)
+    site.restore(backup)
+    site.do(marks, add)
+    site.settle()
+    assert seen(site, job) == before
+    assert site.state.servers[0].removed and not site.state.awaits_a_server()
+
+
+def test_a_successor_is_asked_too_if_the_machine_that_it_replaced_reports_first(site):
+    def report(issued_ms):
+        for _ in range(3):
+            site._handle(0, presence.desired(site.state, 0))
+            status = site.agents[0].timed(site.statuses[0], site.date_s)
+            command = commands.Reported(0, 0, status, issued_ms=issued_ms)
+            site.do(*[with_tickets_opened(command, site.keys)] * 2)
+
+    backup, old = site.back_up(), site.agents[0]
+    site.fence(0)
+    site.boot(0)
+    site.hear(0)
+    site.end(job := site.start(ONE, 0))
+    successor, site.agents[0] = site.agents[0], old
+    site.restore(backup)
+    site.agents[0] = successor
+    report(issued_ms=1)
+    assert site.state_of(job) == "succeeded" and site.state.servers[0].usable
 
 
 @known_bug("a fence fails the jobs that ran in the backup, and their true ends come too late")

@@ -55,9 +55,10 @@ def test_it_can_be_added_again_if_the_replicas_remember_its_removal(site: Driver
     assert site.refusal(add) == "conflict"
     site.do(marks_of_a_removal())
     assert site.refusal(add) is None
-    assert site.state.servers[0].removed and site.state_of(job) == "failed"
+    assert site.state_of(job) == "running", "its new number may yet tell how it ended"
     assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
     register(site, 4, TaskStatus("999", 1))
+    assert site.state.servers[0].removed and site.state_of(job) == "failed"
     assert desired(site.state, 4).spared == ("999",)
     assert site.refusal(commands.Release(waiting, "admin")) is None
 

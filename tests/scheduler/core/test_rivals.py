@@ -31,7 +31,11 @@ def boot(
         name, site.state.servers[0].incarnation, address, 9000, tasks, table, ended=finished
     )
     status = replace(status, machine=Machine(board=board))
+    had_told = not site.state.servers[0].gap
     site.do(commands.Reported(0, 0, status, issued_ms=issued_ms))
+    if had_told and (server := site.state.servers[0]).gap:  # it is asked for its ends, and answers
+        status = replace(status, replaces=server.incarnation)
+        site.do(commands.Reported(0, 0, status, issued_ms=issued_ms))
     return site.state.servers[0].incarnation == name
 
 

@@ -195,7 +195,11 @@ def _what_was_left_out(state: State, job: Job) -> str:
 
 def _settle(state: State, job: Job) -> Job:
     """Charges for an attempt that is over, and notes what it showed of servers and saves."""
-    job = _booked(state, job, cost := cost_of(state, job), job.latest.loss)
+    cost = due = cost_of(state, job)
+    if guessed_s := job.recovered.guessed_s:  # what is booked never falls
+        due = Cost(*(max(0.0, each - guessed_s) for each in cost))
+        job = job.with_recovered(guessed_s=0.0)
+    job = _booked(state, job, due, job.latest.loss)
     save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)

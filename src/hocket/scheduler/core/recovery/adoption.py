@@ -36,7 +36,7 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.transitions import judge, move
 from hocket.scheduler.core.recovery import revival
-from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.servers import operations, presence
 from hocket.scheduler.core.state.attempt import StopOrder
 from hocket.scheduler.core.state.commands import PartialRelease
 from hocket.scheduler.core.state.job import Job
@@ -84,6 +84,8 @@ def note_exit(state: State, number: int, sighting: Sighting) -> None:
 def advance(state: State) -> None:
     """Does what has waited for the servers that have just reported, or been fenced."""
     changes = state.changes
+    for number in changes.heard:  # which this may lengthen
+        operations.retire_former_number(state, number)
     heard, changes.heard = changes.heard, []
     for job_id in sorted({job for number in heard for job in state.awaiting.get(number, ())}):
         _try(state, job_id)
@@ -217,7 +219,8 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     seats |= {number: each.seat for number, each in found.sightings.items()}
     booked_s = job.totals.accelerator_s + job.totals.core_s
     if job.latest.number == ticket.attempt:  # the log had taken it for lost
-        job = lifecycle.book_late(state, job, min(0.0, ticket.charged_s - booked_s))
+        job = job.with_recovered(guessed_s=(guessed_s := max(0.0, booked_s - ticket.charged_s)))
+        state.ledger.fair_share.add(state.holder_of(job), -guessed_s)
     else:
         job = validator.with_latest_kept(state, job)
     may_be_fenced = any(it.may_be_fenced for it in found.sightings.values())

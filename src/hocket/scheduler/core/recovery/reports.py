@@ -17,6 +17,8 @@ A live task with no ticket, as release 0.4 started them, remains an orphan. It i
 server takes nothing new until it has ended.
 """
 
+from itertools import product
+
 from msgspec.structs import replace
 
 from hocket.model import words
@@ -59,7 +61,8 @@ def report(state: State, command: Reported) -> None:
         return
     is_new = status.incarnation != state.servers[number].incarnation and not status.incomplete
     if is_new and replaced_machines.took_over_unknown(state, command):
-        state.put_server(number, replace(state.servers[number], gap=state.ledger.recovery.gap))
+        presence.ask_a_successor(state, command)
+        return
     if gap := state.servers[number].gap if is_new else None:
         _take_in(state, command, gap := replace(gap, is_awaited=True))
         if status.next_page:
@@ -111,27 +114,37 @@ def _has_finished(state: State, job_id: str) -> bool:
 
 def _take_in(state: State, command: Reported, gap: Gap) -> None:
     number, status = command.server, command.status
-    server = replace(state.servers[number], connected_s=state.ledger.uptime_s, gap=gap)
-    state.put_server(number, server)
+    state.put_server(number, replace(state.servers[number], gap=gap))
+    numbers = _numbers_of(state, number)
+    for each in numbers:
+        state.put_server(each, replace(state.servers[each], connected_s=state.ledger.uptime_s))
     unopened_tickets.note(state, command, gap)
     for shown, submission in command.submissions:
-        if shown.server == number and (
+        if shown.server in numbers and (
             arrays.recorded(state, shown.job) or revival.revive(state, shown, gap)
         ):
             revival.make_whole(state, submission)
-    own = {(it.job, it.attempt): it for it in command.tickets if it.server == number}
+    own = {(it.job, it.attempt): it for it in command.tickets if it.server in numbers}
     for seen in (*status.ended, *status.tasks):
         if ticket := own.get((seen.job, seen.attempt)):
             _note_ticket(
                 state, ticket, replace(_sighting(state, command, seen), seat=ticket.seat), gap
             )
-    for seen in (*status.ended, *status.tasks):
-        task = state.servers[number].task_of(seen.job)
+    for each, seen in product(numbers, (*status.ended, *status.tasks)):
+        task = state.servers[each].task_of(seen.job)
         if task and seen.exit and task.attempt == seen.attempt:
             if _sighting(state, command, seen).may_be_fenced:
                 state.put_job(state.jobs[task.job].with_recovered(may_be_fenced=True))
             if seen in status.ended:
                 presence.note_task(state, task, seen, status.age_s)
+
+
+def _numbers_of(state: State, number: int) -> list[int]:
+    """A server that is moved gets a new number, and keeps its disk."""
+    numbers = [number]
+    while (former := state.servers[numbers[-1]].former) is not None:
+        numbers.append(former)
+    return numbers
 
 
 def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> None:
@@ -142,7 +155,7 @@ def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> 
         adoption.catch_up(state, job, ticket)
         if gap.is_late and sighting.task.exit and _was_fenced(job, ticket.server):
             adoption.note_found(state, state.jobs[job.id], ticket, sighting, gap)
-    elif (job.restored or job.may_have_run) and _is_news(job, ticket):
+    elif (job.restored or job.may_have_run) and _is_news(job, ticket, sighting):
         adoption.note_found(state, job, ticket, sighting, gap)
 
 
@@ -151,9 +164,9 @@ def _was_fenced(job: Job, number: int) -> bool:
     return any(row.server == number for row in rows)
 
 
-def _is_news(job: Job, ticket: Ticket) -> bool:
+def _is_news(job: Job, ticket: Ticket, sighting: Sighting) -> bool:
     told = job.recovered.told
-    was_guessed = told is not None and ticket.server not in told
+    was_guessed = told is not None and ticket.server not in told and bool(sighting.task.exit)
     return job.attempt < ticket.attempt or (job.attempt == ticket.attempt and was_guessed)
 
 

@@ -86,10 +86,6 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     grown = layout.with_rack_for(cluster, new)
     pool = pools.named(cluster, new.pool)
     replaced_machines.check_addition(state, pool.name)
-    if former is not None and is_taken:
-        server = state.servers[former]
-        fence(state, commands.Fence(former, server.incarnation, "removed", server.silent_since_s))
-        account_for(state, former, replace(state.servers[former], removed=True))
     pool_numbers = (*(cluster.pool_numbers or [0] * cluster.servers), cluster.pools.index(pool))
     grown = replace(grown, rack_of=(*cluster.rack_of, new.rack), server_names=(*names, new.name))
     layout.renumber(state, grown.with_pools(cluster.pools, pool_numbers))
@@ -99,7 +95,7 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     )
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
     inherited = forgotten + power_orders.of_rack(state, new.rack)
-    added = Server(gap=state.ledger.recovery.gap, power_orders=inherited)
+    added = Server(gap=state.ledger.recovery.gap, power_orders=inherited, former=former)
     if pool_numbers.count(pool_numbers[-1]) == 1:  # its pool has had no planner
         state.ledger.generation += 1
     state.put_server(cluster.servers, added)
@@ -110,6 +106,17 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     )
     in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
+
+
+def retire_former_number(state: State, number: int) -> None:
+    """Of a server that was moved since the backup, once it has reported or been fenced."""
+    if (former := state.servers[number].former) is None or state.servers[former].removed:
+        return
+    server = state.servers[former]
+    if server.replica is None and replaced_machines.was_removed(state, former):
+        fence(state, commands.Fence(former, server.incarnation, "removed", server.silent_since_s))
+        account_for(state, former, replace(state.servers[former], removed=True, gap=None))
+        follow_servers(state)
 
 
 def _is_removed_unheard(state: State, number: int | None) -> bool:

@@ -198,6 +198,17 @@ def report(state: State, command: Reported) -> None:
     standby.note_readiness(state, number, status)
 
 
+def ask_a_successor(state: State, command: Reported) -> None:
+    """The machine that it replaced has answered in its place. This status has no kept ends yet."""
+    number, status = command.server, command.status
+    _revoke_older_credentials(state, command)
+    replaced_machines.note_address(state, number, status)
+    server = replace(disowned(state, state.servers[number]), gap=state.ledger.recovery.gap)
+    server = replace(server, address=status.address, machine=status.machine)
+    since_s = state.ledger.uptime_s
+    state.put_server(number, replace(server, issued_ms=command.issued_ms, silent_since_s=since_s))
+
+
 def heard_at(state: State, server: Server, holder: int) -> Server:
     if server.replica == holder:
         return server

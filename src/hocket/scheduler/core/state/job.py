@@ -85,6 +85,7 @@ class Recovered(Struct, frozen=True, omit_defaults=True, gc=False):
     ends_as: Literal["succeed", "fail"] | None = None  # once no later attempt can be found
     # By server, the known ends of its latest attempt, while fenced servers may yet tell the others.
     told: dict[int, Sighting] | None = None
+    guessed_s: float = 0.0  # booked for that attempt already, if it has been adopted again
     unopened: tuple[int, str] | None = None  # an attempt whose ticket needs a key, and its name
 
 

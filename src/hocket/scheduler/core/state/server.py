@@ -96,6 +96,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     drained: str | None = None  # the reason
     fenced: str | None = None  # the reason
     removed: bool = False
+    former: int | None = None  # the number that had its name, whose tickets it may have
     power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
     power_failure: str = ""  # why it was not switched off, in its latest silence
     power_failed_in_s: float | None = None  # the silence in which its power command last failed
