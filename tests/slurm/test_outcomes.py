@@ -108,6 +108,19 @@ def test_a_script_that_requeues_itself_after_a_declined_stop_runs_again(client: 
     assert output(client, job)[-1] == "again"
 
 
+@pytest.mark.parametrize(
+    ("lines", "why"),
+    [
+        ("srun echo $(seq 60000)", "over the limit"),
+        ("srun echo $'caf\\xe9'", "not UTF-8"),
+        ('rm "$HOCKET_STEP_KEY"; srun true', "No such file"),
+    ],
+)
+def test_a_step_that_cannot_be_sent_fails_the_job(client: Client, lines: str, why: str) -> None:
+    ended = client.wait(submit(f"\n#SBATCH --gpus=1\n{lines}; true"), DEADLINE_S)
+    assert ended.state == "failed" and why in ended.reason
+
+
 def test_lost_output_is_shown_in_the_status_and_the_log(client: Client) -> None:
     os.mkfifo("out")
     with os.fdopen(os.open("out", os.O_RDWR), "wb", buffering=0) as stalled:

@@ -159,10 +159,19 @@ def test_full_reaches_a_program_whose_parent_has_exited(client, listener):
     eventually(lambda: heard("USR1") == {"orphan": 1, "script": 1})
 
 
+def test_only_full_reaches_a_task_s_workers(client, listener):
+    task = "python listener.py worker & exec python listener.py task"
+    job = submit(f"\n#SBATCH --gpus=1\nexec srun sh -c '{task}'")
+    eventually(lambda: heard("ready") == {"worker": 1, "task": 1})
+    printed(f"scancel -s USR1 {job} && scancel --full -s USR2 {job}")
+    eventually(lambda: heard("USR2") == {"worker": 1, "task": 1})
+    assert heard("USR1") == {"task": 1}
+
+
 def test_an_onlooker_that_is_told_to_end_is_not_judged(client, commands):
     job = submit("\n#SBATCH --gpus=1\ntouch began; until [ -e go ]; do sleep 0.1; done")
     eventually(Path("began").exists)
-    task = "trap 'exit 0' TERM; touch looks; sleep 600 & wait"
+    task = "trap 'exit 0' TERM; touch looks; while sleep 0.1; do :; done"
     with subprocess.Popen(["srun", f"--jobid={job}", "--overlap", "sh", "-c", task]):
         eventually(Path("looks").exists)
         printed(f"scancel -s TERM {job}.0")

@@ -19,7 +19,7 @@ from msgspec import Raw, Struct, json
 
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.idle import Idle
-from hocket.client.step_news import NO_SHIM, ComponentEnded, OwnStep, Teller, has_ended
+from hocket.client.step_news import NO_SHIM, SERVER_LOST, ComponentEnded, OwnStep, Teller, has_ended
 from hocket.client.steps import Step, WaitsOn, merged
 from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
 from hocket.model import routes, steps
@@ -203,7 +203,7 @@ class _Shim:
             if self._part and has_ended(self._part):
                 raise ComponentEnded(self._part) from None
             if self._node_rank and self._node_rank in lost_servers():
-                raise Refused("conflict", "its server was lost") from None
+                raise Refused("conflict", SERVER_LOST) from None
             raise
         if route is routes.END_STEP:
             self._idle.close()

@@ -21,14 +21,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
+from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.standstill import Standstill
 from hocket.client.steps import Ask, Step, WaitsOn
 from hocket.client.timeouts import STEP_NEWS_S
 from hocket.model import routes, steps
 from hocket.model.routes import Gives, Route, Takes
 
-NO_SHIM = "the job has ended on"
+NO_SHIM, SERVER_LOST = "the job has ended on", "its server was lost"
 
 
 class ComponentEnded(Refused):
@@ -40,6 +40,13 @@ def has_ended(part: int) -> bool:
     """Whether the script is to go on without this component. See `core.state.parts.placed`."""
     lines = Path(os.environ[steps.PARTS_VARIABLE]).read_text("utf-8").splitlines()
     return not any(line.startswith(f"{part} ") for line in lines)
+
+
+def is_of_an_end(error: Exception) -> bool:
+    """Whether a step failed for the job's end or a lost server, which the shim is told of."""
+    causes = steps.ENDING, steps.SHUT_DOWN, NO_SHIM, SERVER_LOST
+    is_away = isinstance(error, Unavailable | OutcomeUnknown | StepLost)
+    return is_away or (isinstance(error, Refused) and any(it in str(error) for it in causes))
 
 
 class Teller:

@@ -33,7 +33,6 @@ PORT_OFFSET = 437  # a job of several servers reaches each shim this far above i
 IN_ANOTHER_PART = (1 << 20) - 1  # for a lost step, as the highest node rank that a shim takes
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
 ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"  # in a shim's refusals
-NO_CONTAINER = "it can have no container"  # likewise
 
 MAX_REQUEST_BYTES = 256 * 1024  # to a shim
 MAX_WRITE_BYTES = 64 * 1024

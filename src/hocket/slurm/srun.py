@@ -23,8 +23,8 @@ from hocket.agent.shim.job_signals import NAME_VARIABLE
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, lost_servers, merged, next_step_number, start_step
-from hocket.client.logins import own_variables
-from hocket.client.step_news import ComponentEnded
+from hocket.client.logins import NOT_TEXT, own_variables
+from hocket.client.step_news import is_of_an_end
 from hocket.client.steps import Output, Step, StepLost, StepSpec
 from hocket.gate import job_servers
 from hocket.model.batch import (
@@ -40,7 +40,7 @@ from hocket.model.errors import HocketError
 from hocket.model.flow_settings import FOR_STEPS_VARIABLE, GIVEN_VARIABLE, assigned_in
 from hocket.model.parts import split_label
 from hocket.model.spec import in_words
-from hocket.model.steps import NO_CONTAINER, StepContainer, StepSignal
+from hocket.model.steps import StepContainer, StepSignal
 from hocket.slurm import components, pyxis
 from hocket.slurm.commands import SRUN
 from hocket.slurm.components import Component
@@ -63,6 +63,10 @@ from hocket.slurm.task_input import pass_input, passes_input
 STARTS_AT_ONCE = 32
 STEPS_OF_A_COMPONENT = 10**6  # the script's steps have lower numbers than any that start there
 WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has failed to start
+
+
+class _Interrupted(HocketError):
+    pass
 
 
 class _Piece(NamedTuple):
@@ -154,10 +158,10 @@ def failing_the_job() -> Iterator[None]:
     """Notes a refusal for the shim, since the script may go on and exit with 0."""
     try:
         yield
-    except TooFewNodesLeft:  # with `--no-kill`, that is the script's own affair
+    except (TooFewNodesLeft, _Interrupted):  # the script's own affair
         raise
     except Exception as error:
-        if path := os.environ.get(REFUSALS_VARIABLE):
+        if (path := os.environ.get(REFUSALS_VARIABLE)) and not is_of_an_end(error):
             with Path(path).open("ab") as file:
                 file.write(os.fsencode(f"{error}\n"))
         raise
@@ -167,6 +171,8 @@ def _read(given: Options, command: list[str], where: Component) -> Options:
     """The options, with those of the variables. Every value is checked before any task starts."""
     if not (command and command[0]):
         raise HocketError("say what to run")
+    for word in filter(NOT_TEXT.search, command):
+        raise HocketError(f"the word {word!a} cannot be passed on, since it is not UTF-8")
     own = os.environ.get("SLURM_JOB_ID")
     if given.get("jobid", own) != own and not _is_here(given["jobid"]):
         raise cannot_honour(f"--jobid={given['jobid']}", "use `hocket exec` for another job")
@@ -223,17 +229,14 @@ def _serving_pmix(
     if not any(uses_pmix(piece.options) for piece in pieces):
         yield lambda _: None
         return
-    from hocket.slurm.pmix.world import NoServer, World  # most steps start sooner without it
+    from hocket.slurm.pmix.world import World  # most steps start sooner without it
 
     tasks = [task for piece in pieces for task in piece.tasks]
     containers = {piece.tasks[0].part: piece.wanted.container for piece in pieces}
     as_root = {part for part, it in containers.items() if it and it.options.as_root}
     with closing(World(tasks, kill)) as world:
-        try:
+        with failing_the_job():
             variables = world.open(partial(_start, signals=signals), as_root)
-        except NoServer:
-            with failing_the_job():
-                raise
         for task in tasks:
             task.variables.update(variables[task.rank])
         yield world.note_exit
@@ -254,6 +257,7 @@ def _run(pieces: list[_Piece]) -> int:
         note_exit = before_closing.enter_context(_serving_pmix(pieces, kill, steps.received))
         before_closing.callback(all_started.wait)
 
+        @failing_the_job()
         def start(group: list[Task]) -> Step:
             own, wanted, _, _ = piece_of[group[0].part]
             command, container = list(wanted.command), wanted.container
@@ -341,13 +345,10 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
         try:
             return start_step(task.node_rank, spec, waits_on, task.part)
         except Refused as refusal:
-            if NO_CONTAINER in str(refusal) or isinstance(refusal, ComponentEnded):
-                with failing_the_job():
-                    raise
             if refusal.code != "retry_later":
                 raise
             if signals:
-                raise HocketError(f"{signals[0]} ended the wait for room on {task.host}") from None
+                raise _Interrupted(f"{signals[0]} ended the wait for room on {task.host}") from None
             if next(tries) == 2:  # a step that has just ended keeps its room for a moment
                 say(f"srun: waiting for room on {task.host}: {refusal}")
         time.sleep(LOOK_AGAIN_S)

@@ -41,7 +41,7 @@ def _keep(orders: Orders, stdin: int | None, output: int) -> int:
 
 
 def _refusal(why: str) -> ValueError:
-    return ValueError(f"it can have no container: {why}")  # see `model.steps.NO_CONTAINER`
+    return ValueError(f"it can have no container: {why}")
 
 
 def _is_unread(pipe: int) -> bool:

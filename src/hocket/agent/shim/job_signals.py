@@ -53,7 +53,10 @@ class JobSignals:
                 if is_for_the_command and self.command:
                     self._told_command = number.name
         for step in steps:
-            (step.signal_tree if number == signal.SIGKILL else step.signal)(number)
+            if number == signal.SIGKILL:
+                step.signal_tree(number)
+            else:
+                (step.signal if to == "all" else step.signal_tasks)(number)
         if is_for_the_command:
             for process in self._of_the_command(with_children=to != "script"):
                 process.send(number)

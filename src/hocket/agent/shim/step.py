@@ -191,6 +191,11 @@ class Step:
                     leads_group = os.getpgid(process.pid) == process.pid
                     send(-process.pid if leads_group else process.pid, number)
 
+    def signal_tasks(self, number: int) -> None:
+        """And not their workers, which may have no handler."""
+        for process in (it for leader in self._leaders() for it in past_launcher(leader)):
+            process.send(number)
+
     def signal_tree(self, number: int) -> None:
         """The leaders come first, or a launcher might start anew the workers that it sees die."""
         others = self._in_other_groups()
