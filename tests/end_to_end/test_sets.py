@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.client import JobSpec
+from hocket.client.errors import StillRunning
 from hocket.lab import power
 from hocket.lab.lab import Lab, lab_cluster
 from tests.slurm.test_scripts import printed, shell
@@ -93,6 +94,8 @@ def test_wait_tells_a_set_that_was_cancelled_from_one_that_dismissed_its_server(
         for place, (words, code) in product([0, 1], codes.items()):
             job = client.submit_set([trainer, server] if place else [server, trainer]).job
             client.wait(f"{job}+{1 - place}", DEADLINE_S)
+            with pytest.raises(StillRunning):
+                client.wait(int(job), 0)
             printed(f"hocket cancel {words.format(job=job, place=place)}")
             assert shell(f"hocket wait {job}").returncode == code, (place, words)
 

@@ -13,8 +13,17 @@ from hocket.model.planning import Start
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from tests.scheduler.core.driver import OK, WHOLE
-from tests.scheduler.core.test_sets import CRASH, ONE, SCRIPT, TOLD, place, running, states
+from tests.scheduler.core.driver import OK, WHOLE, Driver
+from tests.scheduler.core.test_sets import (
+    CRASH,
+    ONE,
+    SCRIPT,
+    TOLD,
+    place,
+    running,
+    states,
+    submission,
+)
 
 OUT_OF_TIME = Exit("time_limit")
 HOUR, MINUTE = (replace(SCRIPT, time_limit_s=it) for it in (3600.0, 60.0))
@@ -52,7 +61,29 @@ def test_its_number_reaches_its_parts_though_the_first_is_in_the_history(is_firs
     assert [site.state.jobs[it].spec.time_limit_s for it in "23"] == [90.0] * 2
 
 
-def test_so_does_a_release():
+def test_a_name_takes_no_other_change_away_from_the_later_parts():
+    (site := Driver()).do(submission(ONE, ONE))
+    update = commands.Update("1", "alice", JobUpdate(time_limit_s=90.0, name="new"))
+    assert site.refusal(update) == "conflict"
+    assert not site.refusal(replace(update, is_of_one_part=True))
+    assert not site.refusal(replace(update, change=JobUpdate(name="newer")))
+
+
+def test_an_extension_names_a_silent_server_of_any_part():
+    site = running(HOUR, HOUR)
+    site.do(commands.Detached(0, (1,)))
+    done = site.do(commands.Update("1", "admin", JobUpdate(time_limit_s=7200.0)))
+    assert "the old limit holds on server1" in done.message
+
+
+def test_a_release_says_that_another_part_is_still_held():
+    (site := Driver()).submit(ONE)
+    site.do(submission(replace(ONE, dependency="afterok:1"), ONE, key="set"))
+    site.do(commands.PutOnHold("3", "alice"))
+    assert "but 2+0 is held" in site.do(commands.Release("2", "alice", by_user=True)).message
+
+
+def test_a_release_by_its_number_reaches_them_too():
     site = running(*[replace(ONE, restarts=1)] * 2)
     site.report(0, "1", OK)
     site.report(1, "2", CRASH)

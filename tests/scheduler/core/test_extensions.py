@@ -40,7 +40,7 @@ def test_the_answer_names_a_server_that_has_not_taken_the_limit(site):
     done = site.do(limit(job := site.run(replace(SHORT, accelerators=16), 0, 1), HOUR_S))
     for server, caveat in enumerate(["But server1 did not confirm that", ""]):
         site.say(server, job, limit_version=desired(site.state, server).launches[0].limit_version)
-        answer = asyncio.run(once_taken(SimpleNamespace(state=site.state), job, done, -math.inf))
+        answer = asyncio.run(once_taken(SimpleNamespace(state=site.state), [job], done, -math.inf))
         assert answer.message.removeprefix(done.message).partition(",")[0].strip() == caveat
 
 

@@ -229,7 +229,8 @@ async def update(call: Call[JobChange]) -> api.Done:
     command = commands.Update(job.id, call.caller.name, change, limited, asked.longer_by_s)
     done = await call.change_job(job, replace(command, is_of_one_part="+" in call.path["job"]))
     if asked.time_limit_s or asked.longer_by_s:
-        return await time_limits.once_taken(call.replica, job.id, done, began_s)
+        reached = [it.id for it in sets.named(call.replica, call.path["job"], job)]
+        return await time_limits.once_taken(call.replica, reached, done, began_s)
     return done
 
 

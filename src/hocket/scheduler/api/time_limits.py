@@ -1,6 +1,7 @@
 """A running job's new time limit is confirmed only once its shims have taken it."""
 
 import asyncio
+from collections.abc import Sequence
 
 from hocket.model import words
 from hocket.model.api import Done
@@ -9,11 +10,12 @@ from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import LIMIT_LOOK_S, LIMIT_TAKEN_S, now_s
 
 
-async def once_taken(replica: Replica, job_id: str, done: Done, began_s: float) -> Done:
+async def once_taken(replica: Replica, job_ids: Sequence[str], done: Done, began_s: float) -> Done:
     """The log's answer, which has already named the silent servers, with any others."""
     silent, lacking = set(replica.state.silent), set[int]()
-    while (job := replica.state.jobs.get(job_id)) and job.is_placed:
-        if not (lacking := _without_the_limit(job) - silent) or now_s() >= began_s + LIMIT_TAKEN_S:
+    while placed := [it for it in map(replica.state.jobs.get, job_ids) if it and it.is_placed]:
+        lacking = set[int]().union(*map(_without_the_limit, placed)) - silent
+        if not lacking or now_s() >= began_s + LIMIT_TAKEN_S:
             break
         await asyncio.sleep(LIMIT_LOOK_S)
     if not lacking:

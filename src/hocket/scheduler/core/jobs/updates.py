@@ -35,6 +35,7 @@ def update(state: State, command: Update) -> Done:
     change = command.change
     if change == JobUpdate():
         raise Refused("malformed", "give a priority, a time limit, a name or a trainer")
+    _check_name_is_alone(state, command)
     job, others = _reached(state, command)
     for each in (job, *others) if job.spec.part else (job,):
         _check(state, each, change, command.limited)
@@ -56,13 +57,21 @@ def update(state: State, command: Update) -> Done:
     for element in others:
         _change(state, element, change, event if element.spec.part else None)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place
-    servers = job.placement.servers if job.is_placed and change.time_limit_s else ()
+    placed = [it for it in (job, *others) if it.is_placed and change.time_limit_s]
+    servers = (number for it in placed for number in it.placement.servers)
     if silent := sorted(state.silent.intersection(servers)):
         names = words.listing(list(map(state.server_name, silent)))
         sequel = f" But the old limit holds on {names}, until the agent there is heard again."
     if doubt := doubts.why_it_may_have_begun(state, job):
         sequel += f" But that reaches no run that began after the backup, and {doubt}."
     return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
+
+
+def _check_name_is_alone(state: State, command: Update) -> None:
+    rest = replace(command, change=replace(command.change, name=None))
+    if command.change.name is not None and rest.change != JobUpdate() and _going_on(state, rest):
+        what = f"a name is for one part of set {command.job}, and all else for every part"
+        raise Refused("conflict", f"{what}; give them apart, or write {command.job}+0")
 
 
 def _check(state: State, job: Job, change: JobUpdate, by_user: bool) -> None:

@@ -66,7 +66,9 @@ def _release_set(state: State, held: list[Job], command: commands.Release) -> Do
         for job in held[1:]:
             with suppress(Refused):  # the answer says what still holds it
                 job_control.end_holds(state, job, command)
-    if still := [job for it in held if (job := state.jobs[it.id]).state != "queued"]:
+    own = (state.jobs[it.id] for it in (*held, *parts.of(state, held[0])))
+    released = {it.id for it in held}
+    if still := [it for it in own if it.state == "held" or (it.id in released and it.is_finished)]:
         how = f"{parts.label(still[0])} is {still[0].state}, because {still[0].reason}"
         return Done(f"Job {command.job} is released, but {how}.")
     return Done(f"Job {command.job} is queued.")
