@@ -215,12 +215,6 @@ def test_only_an_operator_extends_a_running_job_and_not_into_a_reservation(site:
         assert (launch.attempt, launch.spec.time_limit_s) == (1, change.change.time_limit_s)
 
 
-def test_an_extension_says_which_agents_have_not_heard_it(site: Driver) -> None:
-    job = site.run(SHORT, 0)
-    answer = site.do(commands.Detached(0, (0,)), limit(job, 900))
-    assert isinstance(answer, Done) and "the old limit holds on server0" in answer.message
-
-
 def test_a_pool_has_a_usual_and_a_longest_limit(site: Driver) -> None:
     site.do(commands.SetPool("default", PoolSettings(longest_limit_s=HOUR_S)))
     assert site.state.jobs[site.submit(ENDLESS)].spec.time_limit_s == HOUR_S

@@ -69,13 +69,6 @@ def test_a_name_takes_no_other_change_away_from_the_later_parts():
     assert not site.refusal(replace(update, change=JobUpdate(name="newer")))
 
 
-def test_an_extension_names_a_silent_server_of_any_part():
-    site = running(HOUR, HOUR)
-    site.do(commands.Detached(0, (1,)))
-    done = site.do(commands.Update("1", "admin", JobUpdate(time_limit_s=7200.0)))
-    assert "the old limit holds on server1" in done.message
-
-
 def test_a_release_says_that_another_part_is_still_held():
     (site := Driver()).submit(ONE)
     site.do(submission(replace(ONE, dependency="afterok:1"), ONE, key="set"))

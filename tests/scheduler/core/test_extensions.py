@@ -14,6 +14,7 @@ from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_calendar import HOUR_S, SAVING, SHORT, limit
 from tests.scheduler.core.test_evictions import SAVED
+from tests.scheduler.core.test_sets import running
 
 KILLED = Exit("time_limit", 143)
 
@@ -42,6 +43,18 @@ def test_the_answer_names_a_server_that_has_not_taken_the_limit(site):
         site.say(server, job, limit_version=desired(site.state, server).launches[0].limit_version)
         answer = asyncio.run(once_taken(SimpleNamespace(state=site.state), [job], done, -math.inf))
         assert answer.message.removeprefix(done.message).partition(",")[0].strip() == caveat
+
+
+@pytest.mark.parametrize("is_silent_first", [False, True])
+@pytest.mark.parametrize("server", [0, 1])
+def test_also_a_silent_one_of_any_part_whenever_it_fell_silent(server, is_silent_first):
+    site = running(*[replace(SHORT, accelerators=8)] * 2)
+    changes = [limit("1", HOUR_S), commands.Detached(0, (server,))]
+    (done,) = filter(None, map(site.do, changes[:: -1 if is_silent_first else 1]))
+    (launch,) = desired(site.state, 1 - server).launches
+    site.say(1 - server, launch.job, limit_version=launch.limit_version)
+    answer = asyncio.run(once_taken(SimpleNamespace(state=site.state), ["1", "2"], done, math.inf))
+    assert f"But server{server} did not confirm that" in answer.message
 
 
 def test_a_late_launch_can_be_extended(site):

@@ -11,11 +11,11 @@ from hocket.scheduler.timeouts import LIMIT_LOOK_S, LIMIT_TAKEN_S, now_s
 
 
 async def once_taken(replica: Replica, job_ids: Sequence[str], done: Done, began_s: float) -> Done:
-    """The log's answer, which has already named the silent servers, with any others."""
-    silent, lacking = set(replica.state.silent), set[int]()
+    """The log's answer, with the servers that lack the limit now. A retry gets an old answer."""
+    lacking = set[int]()
     while placed := [it for it in map(replica.state.jobs.get, job_ids) if it and it.is_placed]:
-        lacking = set[int]().union(*map(_without_the_limit, placed)) - silent
-        if not lacking or now_s() >= began_s + LIMIT_TAKEN_S:
+        lacking = set[int]().union(*map(_without_the_limit, placed))
+        if lacking <= replica.state.silent or now_s() >= began_s + LIMIT_TAKEN_S:
             break
         await asyncio.sleep(LIMIT_LOOK_S)
     if not lacking:

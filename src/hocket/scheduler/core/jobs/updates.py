@@ -57,11 +57,6 @@ def update(state: State, command: Update) -> Done:
     for element in others:
         _change(state, element, change, event if element.spec.part else None)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place
-    placed = [it for it in (job, *others) if it.is_placed and change.time_limit_s]
-    servers = (number for it in placed for number in it.placement.servers)
-    if silent := sorted(state.silent.intersection(servers)):
-        names = words.listing(list(map(state.server_name, silent)))
-        sequel = f" But the old limit holds on {names}, until the agent there is heard again."
     if doubt := doubts.why_it_may_have_begun(state, job):
         sequel += f" But that reaches no run that began after the backup, and {doubt}."
     return Done(f"Job {job.id} has {_in_words(change)}.{_at_its_size(job, change)}{sequel}")
