@@ -287,3 +287,16 @@ def test_a_number_that_may_come_back_is_not_yet_called_unknown(site):
     assert site.refusal(commands.Cancel("77", "alice")) == "unavailable"
     site.fence(1)
     assert site.refusal(commands.Cancel("77", "alice")) == "not_found"
+
+
+def test_what_a_fence_has_booked_does_not_fall_when_the_true_end_comes(site):
+    job, _ = begin(site, RESTARTS, "running", 0)
+    site.away.add(0)
+    site.wait(10)
+    site.end(job)
+    site.wait(100)
+    site.do(commands.TrustKeys())
+    restore_and_fence(site, site.back_up(), 0)
+    booked_s = site.charged_s()
+    site.hear(0)
+    assert site.state_of(job) == "succeeded" and site.charged_s() == booked_s > 8 * 10
