@@ -59,6 +59,16 @@ warm.warm_up, timeouts.LOAD_AGAIN_S = warm_up, 0.0
 runpy.run_module("hocket.scheduler.planning.planner_host", run_name="__main__")
 """
 
+# The real process, whose first try hangs in an import.
+HANGING_HOST = """
+import os, pathlib, runpy, signal
+
+if not (mark := pathlib.Path(__file__).with_name("hung")).exists():
+    mark.write_text(str(os.getpid()))
+    signal.pause()
+runpy.run_module("hocket.scheduler.planning.planner_host", run_name="__main__")
+"""
+
 
 class SlowPlanner:
     def __init__(self) -> None:
@@ -248,6 +258,28 @@ def test_so_do_they_under_the_next_leader() -> None:
     asyncio.run(lead())
     assert all(site.state.jobs[job].plan.turns for job in jobs)
     assert views.stale_plans(site.state) == SiteView()
+
+
+@pytest.mark.timeout(300)
+def test_a_planner_that_hangs_in_its_imports_is_overtaken(tmp_path, monkeypatch) -> None:
+    (tmp_path / "hanging_host.py").write_text(HANGING_HOST)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    monkeypatch.setattr(planner_process, "HOST", "hanging_host")
+    monkeypatch.setattr(planner_process, "FIRST_ROUND_S", 2 * PATIENCE_S)
+    site, planner, mark = Driver(), PlannerProcess("best-fit"), tmp_path / "hung"
+    job = site.submit(JobSpec(("train",)))
+
+    async def lead() -> None:
+        try:
+            await planner.start()
+            await until(lambda: mark.exists() and mark.read_text())
+            async with leading(site, planner.play):
+                await until(lambda: site.state_of(job) == "starting")
+                await until(lambda: not Path("/proc", mark.read_text()).exists())
+        finally:
+            await planner.close()
+
+    asyncio.run(lead())
 
 
 @pytest.mark.slow

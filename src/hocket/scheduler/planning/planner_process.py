@@ -13,7 +13,7 @@ from msgspec import Struct, msgpack
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Decision, Fact, PlannerAnswer, Policy
 from hocket.scheduler.planning.set_aside import Treatment
-from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S
+from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S, SECOND_PLANNER_S
 from hocket.site import linux
 
 HOST = "hocket.scheduler.planning.planner_host"  # not imported, so that a replica loads no NumPy
@@ -46,18 +46,17 @@ class PlannerFailed(Exception):
         self.job = job
 
 
-class PlannerProcess:
+class _Host:
+    """One process. It is started by its first use."""
+
     def __init__(self, policy: Policy) -> None:
         self._policy = policy
         self._process: asyncio.subprocess.Process | None = None
-        self._has_answered = False
         self._rounds = -1  # the file's descriptor, while there is a process
 
     async def start(self) -> asyncio.subprocess.Process:
-        """Starts the process. Loading takes seconds, so a replica does this before it needs it."""
         if self._process is None:
-            pipe = asyncio.subprocess.PIPE
-            self._has_answered, rounds = False, linux.memfd_create("rounds")
+            pipe, rounds = asyncio.subprocess.PIPE, linux.memfd_create("rounds")
             command = sys.executable, "-P", "-m", HOST, self._policy, str(rounds)
             try:
                 self._process = await asyncio.create_subprocess_exec(
@@ -74,14 +73,42 @@ class PlannerProcess:
         return self._process
 
     async def play(self, round_: Round) -> PlannerReply:
+        process = await self.start()
+        requests, replies = process.stdin, process.stdout
+        assert requests and replies
+        if requests.is_closing():
+            raise EOFError
+        requests.write(os.pwrite(self._rounds, msgpack.encode(round_), 0).to_bytes(4))
+        length = int.from_bytes(await replies.readexactly(4))
+        return msgpack.decode(await replies.readexactly(length), type=PlannerReply)
+
+    def kill(self) -> asyncio.subprocess.Process | None:
+        if process := self._process:
+            self._process = None
+            os.close(self._rounds)
+            if process.returncode is None:
+                process.kill()
+        return process
+
+
+class PlannerProcess:
+    def __init__(self, policy: Policy) -> None:
+        self._policy = policy
+        self._host, self._has_answered = _Host(policy), False
+
+    async def start(self) -> None:
+        """Starts the process. Loading takes seconds, so a replica does this before it needs it."""
+        await self._host.start()
+
+    async def play(self, round_: Round) -> PlannerReply:
         """Has the planner do one round.
 
         After `PlannerFailed`, the next one finds a new, empty planner.
         """
+        play = self._host.play if self._has_answered else self._play_first
         try:
-            process = await self.start()
             async with asyncio.timeout(PLANNER_HUNG_S if self._has_answered else FIRST_ROUND_S):
-                outcome = await _exchange(process, self._rounds, round_)
+                outcome = await play(round_)
         except (OSError, EOFError) as error:
             await self.close()
             raise PlannerFailed(
@@ -93,22 +120,24 @@ class PlannerProcess:
         self._has_answered = True
         return outcome
 
+    async def _play_first(self, round_: Round) -> PlannerReply:
+        """A slow import looks like a hung one, so a second process races it."""
+        hosts = {asyncio.create_task(self._host.play(round_)): self._host}
+        try:
+            done, _ = await asyncio.wait(hosts, timeout=SECOND_PLANNER_S)
+            if not done:
+                second = _Host(self._policy)
+                hosts[asyncio.create_task(second.play(round_))] = second
+                done, _ = await asyncio.wait(hosts, return_when=asyncio.FIRST_COMPLETED)
+            self._host = hosts[first := done.pop()]
+            return first.result()
+        finally:
+            for task, host in hosts.items():
+                task.cancel()
+                if host is not self._host:
+                    host.kill()
+
     async def close(self) -> None:
-        if process := self._process:
-            self._process = None
-            os.close(self._rounds)
-            if process.returncode is None:
-                process.kill()
+        self._has_answered = False
+        if process := self._host.kill():
             await process.wait()
-
-
-async def _exchange(
-    process: asyncio.subprocess.Process, rounds: int, round_: Round
-) -> PlannerReply:
-    requests, replies = process.stdin, process.stdout
-    assert requests and replies
-    if requests.is_closing():
-        raise EOFError
-    requests.write(os.pwrite(rounds, msgpack.encode(round_), 0).to_bytes(4))
-    length = int.from_bytes(await replies.readexactly(4))
-    return msgpack.decode(await replies.readexactly(length), type=PlannerReply)
