@@ -5,6 +5,7 @@ Hocket's dependencies come in extras, so a command may lack one. It then says wh
 
 import atexit
 import gc
+import io
 import os
 import sys
 from collections.abc import Iterator
@@ -27,6 +28,8 @@ def hocket() -> None:
     _fill_closed_streams()
     if sys.getfilesystemencoding() != "utf-8":  # a job would get other bytes than it was given
         os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.encoding != "utf-8":
+        sys.stdout.reconfigure(errors="replace")  # for other users' names of jobs
     if (name := sys.argv[0].rpartition("/")[2]) in SLURM_COMMANDS:
         _collect_seldom()
         with _needing("cli"):

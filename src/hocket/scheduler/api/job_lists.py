@@ -116,7 +116,7 @@ def with_use(uses: JobUses, job: api.JobSummary) -> api.JobSummary:
 async def _idle(state: State, query: api.JobQuery, uses: JobUses) -> list[api.JobSummary]:
     def listed(job_id: str) -> Job | None:
         job = state.jobs.get(job_id)
-        if not job or query.user not in (None, job.user) or query.key not in (None, job.key):
+        if not job or query.key not in (None, job.key):
             return None
         is_in_array = query.array is None or job_id.startswith(f"{query.array}_")
         return job if is_in_array and _matches(state, query, job) else None
@@ -264,7 +264,8 @@ def _made_by(state: State, user: str | None, key: str) -> Iterable[Job]:
 
 def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
     return (
-        _is_in(state, query.state, job)
+        query.user in (None, job.user)
+        and _is_in(state, query.state, job)
         and _is_older(query, job.id)
         and query.covers(job.submitted_s, job.finished_s)
         and (query.tenant is None or query.tenant == job.spec.tenant)
