@@ -22,6 +22,7 @@ from hocket.agent.agent import Agent
 from hocket.agent.background import BackgroundHandler
 from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.connection import relay_doors
+from hocket.agent.core.state import AgentState
 from hocket.agent.executor.accounts import Accounts
 from hocket.agent.executor.containers import ContainerRuntime
 from hocket.agent.executor.devices import find_devices
@@ -46,7 +47,7 @@ from hocket.agent.shim.launch_table import LaunchTable
 from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.tags import name_of
 from hocket.agent.telemetry.stalls import Stalls
-from hocket.agent.timeouts import INVENTORY_POLL_S
+from hocket.agent.timeouts import INVENTORY_POLL_S, LAST_REPORT_S
 from hocket.gate.nccl.library import LIBRARY
 from hocket.model import words
 from hocket.model.errors import HocketError
@@ -142,14 +143,22 @@ async def serve(settings: AgentSettings) -> None:
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)
         if is_last_report():
             agent.state.shut_down()
-            group.create_task(_leave_once_heard(agent))
+            group.create_task(_leave_last(agent.state))
         await agent.run()
 
 
-async def _leave_once_heard(agent: Agent) -> None:
-    while not agent.state.registered or agent.state.launches:  # noqa: ASYNC110 (it is brief)
+async def _leave_last(state: AgentState) -> None:
+    """After its tasks and their epilogs. It then waits only briefly to be heard."""
+    give_up_s = time.monotonic() + LAST_REPORT_S
+    while True:
         await asyncio.sleep(INVENTORY_POLL_S)
-    log.info("The scheduler knows that this server's jobs have ended for a shutdown.")
+        is_heard = state.registered and not state.launches
+        if state.runs_a_task:
+            give_up_s = time.monotonic() + LAST_REPORT_S
+        elif not state.hooks.owe_an_epilog and (is_heard or time.monotonic() > give_up_s):
+            break
+    knows = "knows" if is_heard else "may not know"
+    log.info("The scheduler %s that this server's jobs have ended for a shutdown.", knows)
     signal.raise_signal(signal.SIGTERM)
 
 

@@ -9,6 +9,7 @@ next launch waits here instead: no prolog begins while an epilog runs or is due.
 
 A failure is the server's problem until a `Desired` repeats it. By then the log has drained the
 server, and has withdrawn the launches that were waiting: see `scheduler.core.servers.failed_hooks`.
+In a shutdown a failure is only logged, since the services that the hook needs may have stopped.
 """
 
 from collections.abc import Callable, Iterator, Mapping
@@ -24,6 +25,7 @@ Stage = Hook | Literal["passed", "refused", "done"]  # a hook runs, or what has 
 class Hooks:
     def __init__(self, enabled: bool) -> None:
         self.is_clearing = False  # an epilog runs or is due
+        self.may_drain = True
         self._enabled = enabled
         self._stages: dict[TaskId, Stage] = {}
         self._failures: dict[TaskId, str] = {}  # that the log has yet to note, the oldest first
@@ -37,8 +39,12 @@ class Hooks:
         self._stages[name] = (
             "done" if hook == "epilog" else "refused" if event.failure else "passed"
         )
-        if event.failure:
+        if event.failure and self.may_drain:
             self._failures[name] = as_line(f"the {hook} of {name}, failed: {event.failure}")
+
+    @property
+    def owe_an_epilog(self) -> bool:
+        return bool(self._stages)
 
     @property
     def problem(self) -> str:

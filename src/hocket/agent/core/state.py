@@ -218,8 +218,11 @@ class AgentState:
         self.kept_ends = KeptEnds()
 
     def shut_down(self) -> None:
-        """From now on it starts nothing, and hands back what has not begun."""
-        self._is_shutting_down = True
+        """From now on it starts nothing, and hands back what has not begun.
+
+        Its epilogs wait for no scheduler, since no later agent would run them.
+        """
+        self._is_shutting_down, self.hooks.may_drain = True, False
 
     def adopt(self, survivors: Iterable[Survivor]) -> None:
         """Takes over the tasks of an earlier agent. Call it before the first event."""
@@ -259,6 +262,10 @@ class AgentState:
     def launches(self) -> tuple[Launch, ...]:
         return self._desired.launches if self._desired else ()
 
+    @property
+    def runs_a_task(self) -> bool:
+        return any(task.exit is None for task in self._tasks.values())
+
     def handle(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         if not (isinstance(event, TaskGone) and self._is_beside_trainings(event.task)):
@@ -280,11 +287,16 @@ class AgentState:
                 self.kept_ends.recall(ends)
             case HookEnded():
                 self.hooks.hear(event)
+        return [*instructions, *self._act(), *self._report()]
+
+    def _act(self) -> Iterator[Instruction]:
         if self._desired is not None:
-            instructions += self._reconcile(self._desired)
+            yield from self._reconcile(self._desired)
             if self._health.begin_check():
-                instructions.append(CheckHealth(self._desired.accelerators))
-        return [*instructions, *self._report()]
+                yield CheckHealth(self._desired.accelerators)
+        elif self._is_shutting_down:
+            running = {name for name, task in self._tasks.items() if task.exit is None}
+            yield from self.hooks.clear_up("", lambda it: it not in running, lambda _: False)
 
     def timed(self, status: Status, now_s: float) -> Status:
         """A status with its tasks' times, as of this moment of the boot clock."""

@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from hocket.scheduler.timeouts import OUT_OF_FILES_S
 from hocket.scheduler.transport.guarded_tls import GuardedTls
+from hocket.site.own_name import listening_host
 
 BACKLOG = 4096
 ACCEPTS_A_TURN = 16  # with many more, those who are already in wait too long for their answers
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 
 def bind(host: str, port: int) -> socket.socket:
+    host = listening_host(host)
     family, *_ = min(socket.getaddrinfo(host, port))
     listener = socket.create_server((host, port), family=family, backlog=BACKLOG)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)

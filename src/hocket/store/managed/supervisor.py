@@ -19,6 +19,7 @@ from hocket.model.formats import SUPERVISORS, FormatMismatch
 from hocket.site.authenticator import read_revoked
 from hocket.site.config import Site
 from hocket.site.files import BadFile
+from hocket.site.own_name import listening_host
 from hocket.site.stays import read_stays
 from hocket.site.tls import supervisor_context
 from hocket.store import metrics
@@ -103,7 +104,7 @@ class Supervisor:
         await runner.setup()
         try:
             context = supervisor_context(self._site, self._me)
-            address = self._replica.host, self._replica.supervisor_port
+            address = listening_host(self._replica.host), self._replica.supervisor_port
             await web.TCPSite(runner, *address, ssl_context=context).start()
             await self._adopt()
             yield
