@@ -8,7 +8,6 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.planning import Replan, Stop
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.test_sets import submission
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct
 from tests.scheduler.queueing.test_sets import POOLS, THREE_POOLS, SiteWithSets, job
@@ -36,7 +35,6 @@ def with_far_maintenance(cluster):
     return site
 
 
-@known_bug("a group stops jobs, whatever the other groups lack")
 @pytest.mark.parametrize("lacking", ["quota", "quota for now", "servers"])
 def test_a_set_stops_nobody_for_one_pool_while_it_cannot_start(lacking):
     site = SiteWithSets(replace(THREE_POOLS, min_run_s=0.0))
@@ -50,11 +48,9 @@ def test_a_set_stops_nobody_for_one_pool_while_it_cannot_start(lacking):
     parts = site.submit_set(*(replace(job(8, pool), priority=10) for pool in ("gpu", "old")))
     site.run(2 * HOUR_S)
     assert not site.start_of(parts)
-    with the_bug():
-        assert not stops
+    assert not stops
 
 
-@known_bug("a group is first, whatever the quota")
 def test_no_servers_are_gathered_for_a_set_that_its_quota_cannot_hold():
     site = SiteWithSets(THREE_POOLS)
     site.do(commands.SetQuota("default", 32), commands.SetQuota("other", 32))
@@ -64,11 +60,9 @@ def test_no_servers_are_gathered_for_a_set_that_its_quota_cannot_hold():
     site.run(HOUR_S)
     later = site.submit(replace(job(8), tenant="other"), FOR_LONG)
     site.settle()
-    with the_bug():
-        assert site.start_of([later]) and site.planner.explain(parts[0]).reason == "quota"
+    assert site.start_of([later]) and site.planner.explain(parts[0]).reason == "quota"
 
 
-@known_bug("each CPU part is a group")
 @pytest.mark.parametrize("priority", [0, 5])
 def test_two_sets_of_cpu_parts_take_their_pool_in_turn(priority):
     site = SiteWithSets(CPU_SERVERS)
@@ -80,9 +74,8 @@ def test_two_sets_of_cpu_parts_take_their_pool_in_turn(priority):
     site.run(60)
     short = site.run_for(job(0), 60)
     site.run(3 * HOUR_S)
-    with the_bug():
-        assert {site.start_of(one), site.start_of(other)} == {began_s + 600, began_s + 4200}
-        assert site.start_of([short]) == began_s + 120
+    assert {site.start_of(one), site.start_of(other)} == {began_s + 600, began_s + 4200}
+    assert site.start_of([short]) == began_s + 120
 
 
 def test_small_cpu_jobs_do_not_pass_a_set_of_cpu_parts_for_ever():
@@ -104,7 +97,6 @@ def test_a_cpu_part_leaves_another_the_only_server_that_it_may_use(server):
     assert site.start_of(parts)
 
 
-@known_bug("a group that keeps its place loses its limit")
 def test_a_set_that_keeps_a_place_starts_before_a_far_maintenance():
     site = with_far_maintenance(THREE_POOLS)
     site.run_for(job(16, "old"), 600)
@@ -113,22 +105,18 @@ def test_a_set_that_keeps_a_place_starts_before_a_far_maintenance():
     site.run(60)
     site.run_for(job(32), 1200)
     site.run(HOUR_S)
-    with the_bug():
-        assert site.start_of(parts)
+    assert site.start_of(parts)
 
 
-@known_bug("the group has neither a limit nor restarts")
 def test_a_set_starts_before_a_far_maintenance_if_each_part_could():
     site = with_far_maintenance(THREE_POOLS)
     part = replace(job(8), restarts=2)
     first = site.do(submission(replace(part, time_limit_s=HOUR_S), part)).job
     site._conducts |= dict.fromkeys(site.state.jobs[first].spec.part.jobs(first), FOR_LONG)
     site.settle()
-    with the_bug():
-        assert site.start_of([first])
+    assert site.start_of([first])
 
 
-@known_bug("a group backfills as if it began at once")
 def test_a_set_that_awaits_a_borrower_elsewhere_does_not_pass_the_first_job():
     site = SiteWithSets(replace(THREE_POOLS, max_delay_s=0.0))
     site.submit(replace(job(32), borrow=True, grace_s=600), Conduct(DAY_S, stubborn=True))
@@ -138,11 +126,9 @@ def test_a_set_that_awaits_a_borrower_elsewhere_does_not_pass_the_first_job():
     site.settle()
     parts = site.submit_set(job(8), job(8, "old"), run_s=150)
     site.run(HOUR_S)
-    with the_bug():
-        assert site.start_of([first]) < min(site.started_s[name] for name in parts)
+    assert site.start_of([first]) < min(site.started_s[name] for name in parts)
 
 
-@known_bug("a noted place is timed")
 def test_a_place_that_is_only_noted_replans_no_running_job():
     cluster = Cluster.regular(3, 2, spines=1, oversubscription=4)
     site = SiteWithSets(cluster.with_pools(POOLS[::2], (0, 0, 0, 0, 1, 1)))
@@ -154,5 +140,4 @@ def test_a_place_that_is_only_noted_replans_no_running_job():
     parts = site.submit_set(looping, job(8, "old"))
     site.run(600)
     assert not site.start_of(parts)
-    with the_bug():
-        assert not plans
+    assert not plans

@@ -6,7 +6,7 @@ later or elsewhere because of a CPU job. One that is in the way is ended by the 
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -68,7 +68,7 @@ class CpuPlanner:
             case JobView(name, request):
                 known = self._requests.pop(name, None)
                 if request:
-                    self._requests[name] = request
+                    self._requests |= {it.name: it for it in (request, *request.beside)}
                 if request := request or known:
                     self._pool_for(request).follow_job(fact)
                     return not request.accelerators
@@ -101,12 +101,6 @@ class CpuPlanner:
     def explain(self, name: str) -> Explanation | None:
         pool = self._pool_for(self._requests[name])
         return pool.explain(request) if (request := pool.queue.get(name)) else None
-
-    def could_hold_all_beside(self, request: Request, others: Sequence[Request]) -> bool:
-        """Whether its pool, if empty, could hold it with those of these that go there too."""
-        pool = self._pool_for(request)
-        own = [it for it in others if self._pool_for(it) is pool]
-        return not own or pool.could_hold(sorted([request, *own], key=lambda it: it.number))
 
     def _follow_site(self, view: SiteView) -> None:
         if cluster := view.cluster:

@@ -5,6 +5,8 @@ that fits may pass those that do not. So that no large one starves, the foremost
 *keeps* the servers that are nearest to holding it. Another starts there only if its priority is
 higher, or its time limit ends before those servers could be empty. Nothing is kept from trainings.
 A reservation's jobs have a keeper of their own, and no other binds them.
+
+A set's parts wait as one job, which has the others `beside` it.
 """
 
 import heapq
@@ -52,6 +54,7 @@ class _Queue(Queue):
         """Each size has its own, or jobs that cannot fit would hide one that can."""
         whose = request.owner if request.exclude or request.avoid else ""
         kind = f"{kind_of(request)} {whose} {hash(request.closed)} {request.reserved}"
+        kind += f" {len(request.beside)}"
         return request.priority, request.servers, kind + " runtime" * request.needs_runtime
 
 
@@ -184,10 +187,10 @@ class CpuPool:
         self.is_due = True
 
     def decide(self, now_s: float) -> list[Start | Standing]:
-        for due in filter(
-            None, map(self.queue.get, self._calendar.advance(now_s, self.queue.names))
-        ):
-            self._add(due)
+        for name in self._calendar.advance(now_s, self.queue.names):
+            self.is_due = True  # it may be beside another
+            if due := self.queue.get(name):
+                self._add(due)
         for reservation, keeper in list(self._keepers.items()):
             keeper.request = self.queue.get(keeper.request.name) or keeper.request
             if _reservation(keeper.request) != reservation:
@@ -204,20 +207,31 @@ class CpuPool:
         for request in self._in_order(now_s):
             if self._likeness(request, now_s) in passed or self._is_shut_out(request):
                 continue
-            servers = self._room.find(request, self._barred(request, now_s))
-            if servers and unheard:
+            if (found := self._find(request, now_s)) and unheard:
                 self._keep_for_one_of(unheard, now_s)
-                servers, unheard = self._room.find(request, self._barred(request, now_s)), []
-            if not servers:
+                found, unheard = self._find(request, now_s), []
+            if not found:
                 passed.add(self._likeness(request, now_s))
                 unheard.append(request)
                 continue
-            placement = Placement(tuple(self._servers[own] for own in servers), ())
-            self.run(request, placement, now_s)
-            starts.append(Start(request.name, placement, Plan(), None))
+            first, *others = [self._start(it, found[it.name], now_s) for it in self._parts(request)]
+            starts.append(replace(first, others=tuple(others)))
             if len(starts) == STARTS_A_CALL:
                 break
         return [*starts, *self._note_next(now_s)]
+
+    def _parts(self, request: Request) -> list[Request]:
+        return [request, *map(self._calendar.marked, request.beside)]
+
+    def _find(self, request: Request, now_s: float) -> dict[str, list[int]] | None:
+        parts = self._parts(request)
+        barred = ([*self._never(it), self._kept_from(it, request.name, now_s)] for it in parts)
+        return self._room.find_all(list(zip(parts, barred, strict=True)))
+
+    def _start(self, request: Request, servers: list[int], now_s: float) -> Start:
+        placement = Placement(tuple(self._servers[own] for own in servers), ())
+        self.run(request, placement, now_s)
+        return Start(request.name, placement, Plan(), None)
 
     def _note_next(self, now_s: float) -> Iterator[Standing]:
         """Begins the maximum wait of each user's foremost job."""
@@ -229,18 +243,15 @@ class CpuPool:
     def _front_of(self, user: User) -> list[Request]:
         return self.queue.front(DEPTH, CONSIDERED // len(self.queue.users), user)
 
-    def could_hold(self, requests: Iterable[Request]) -> bool:
-        self._update_room()
-        return self._room.could_hold(requests)
-
     def explain(self, request: Request) -> Waiting:
         self._update_room()
-        barred, keeper = self._never(request), self._keepers.get(_reservation(request))
-        if self._room.nearest(request, barred, ()) is None:
+        parts = [(it, self._never(it)) for it in self._parts(request)]
+        keeper = self._keepers.get(_reservation(request))
+        if any(self._room.nearest(it, barred, ()) is None for it, barred in parts):
             return Waiting("trainings")
-        if self._room.find(request, barred) is None:
-            could_borrow = self._room.find(replace(request, may_run_again=True), barred)
-            return Waiting("margin" if could_borrow else "cores")
+        if self._room.find_all(parts) is None:
+            borrowing = [(replace(it, may_run_again=True), barred) for it, barred in parts]
+            return Waiting("margin" if self._room.find_all(borrowing) else "cores")
         if keeper and keeper.request.name != request.name:
             return Waiting("behind", behind=keeper.request.name)
         return Waiting("new")
@@ -285,14 +296,11 @@ class CpuPool:
         return [avoided if has_others else excluded, request.closed]
 
     def _is_shut_out(self, request: Request) -> bool:
-        return len(self._servers) - len(request.closed) < request.servers
+        return any(len(self._servers) - len(it.closed) < it.servers for it in self._parts(request))
 
-    def _barred(self, request: Request, now_s: float) -> list[Collection[int]]:
-        return [*self._never(request), self._kept_from(request, now_s)]
-
-    def _kept_from(self, request: Request, now_s: float) -> frozenset[int]:
+    def _kept_from(self, request: Request, queued_as: str, now_s: float) -> frozenset[int]:
         keeper = self._keepers.get(_reservation(request))
-        if not keeper or keeper.request.name == request.name:
+        if not keeper or keeper.request.name == queued_as:
             return frozenset()
         is_higher = request.priority > keeper.request.priority
         is_gone_in_time = request.killed_s(now_s) <= keeper.emptied_s < math.inf
@@ -300,13 +308,9 @@ class CpuPool:
 
     def _likeness(self, request: Request, now_s: float) -> object:
         """If one job finds no room, then nor would another for which this is the same."""
-        restrictions = request.exclude, request.avoid, self._kept_from(request, now_s)
-        return (
-            kind_of(request),
-            request.servers,
-            restrictions,
-            request.closed,
-            request.needs_runtime,
+        return tuple(
+            (kind_of(it), it.servers, _restrictions(it), self._kept_from(it, request.name, now_s))
+            for it in self._parts(request)
         )
 
     def _keep_for_one_of(self, passed: list[Request], now_s: float) -> None:
@@ -325,13 +329,30 @@ class CpuPool:
         old = self._keepers.pop(reservation := _reservation(candidates[0]), None)
         for each in candidates:
             kept = old.servers if old and each is old.request else ()
-            if servers := frozenset(self._room.nearest(each, self._never(each), kept) or ()):
+            if servers := self._nearest(each, kept):
                 ends_s = (it.killed_s for own in servers for it in self._on[own] if not it.slots)
                 emptied_s = (
                     old.emptied_s if old and old.servers == servers else max(ends_s, default=now_s)
                 )
                 self._keepers[reservation] = _Keeper(each, servers, emptied_s, now_s)
                 return
+
+    def _nearest(self, request: Request, kept: Collection[int]) -> frozenset[int]:
+        """The servers to keep for a job. None are kept for parts that cannot fit side by side."""
+        room, parts = self._room, self._parts(request)
+        if request.beside and not room.could_hold(parts):
+            return frozenset()
+        alike, chosen = defaultdict[object, list[Request]](list), frozenset[int]()
+        for part in parts:
+            alike[kind_of(part), _restrictions(part)].append(part)
+        for first, *others in alike.values():
+            whole = replace(first, servers=room.servers_for([first, *others])) if others else first
+            never = self._never(first)
+            apart = room.nearest(whole, [*never, chosen], kept) if chosen else None
+            if not (servers := apart or room.nearest(whole, never, kept)):
+                return frozenset()
+            chosen = chosen.union(servers)
+        return chosen
 
     def _in_order(self, now_s: float) -> Iterator[Request]:
         """The foremost jobs. Their order follows the starts that are made meanwhile."""
@@ -374,5 +395,9 @@ def _reservation(request: Request) -> str | None:
     return request.reservation if request.reserved else None
 
 
+def _restrictions(request: Request) -> object:
+    return request.exclude, request.avoid, request.closed, request.needs_runtime
+
+
 def _all_cores(request: Request) -> int:
-    return request.servers * (request.cores or 1)
+    return sum(it.servers * (it.cores or 1) for it in (request, *request.beside))

@@ -22,6 +22,7 @@ KINDS_KEPT = 8192
 
 Numbers = NDArray[np.int64]
 Kind = tuple[int, float, bool]
+Barred = Sequence[Collection[int]]  # a job may have no server that is in any of these
 _Found = defaultdict[int, list[int]]  # servers, by island
 
 
@@ -93,11 +94,37 @@ class Room:
 
     def could_hold(self, requests: Iterable[Request]) -> bool:
         """All at once, if the usable servers were empty and as small as the smallest."""
+        return self.servers_for(requests) <= self.usable_but(())
+
+    def servers_for(self, requests: Iterable[Request]) -> int:
+        """The fewest such servers that hold them all, or else more than there are."""
         in_use, size = set(np.unique(self._size_of[self._usable]).tolist()), self._declared
         for each in (it for it, index in self._sizes.items() if index in in_use):
             size = size.capped(each.cores, each.memory_gib)
-        jobs = ((it.servers, it.cores, it.memory_gib) for it in requests)
-        return size.fit_side_by_side(self.usable_but(()), jobs)
+        jobs = [(it.servers, it.cores, it.memory_gib) for it in requests]
+        counts = range(self.usable_but(()) + 1)
+        return bisect_left(counts, True, key=lambda count: size.fit_side_by_side(count, jobs))
+
+    def find_all(self, jobs: Sequence[tuple[Request, Barred]]) -> dict[str, list[int]] | None:
+        """By job, servers on which all could start now. Those with the least choice go first."""
+        in_order = sorted(jobs, key=lambda job: -sum(map(len, job[1])))
+        largest_first = sorted(in_order, key=lambda job: (-job[0].cores, -job[0].memory_gib))
+        found = self._find_in_turn(in_order)
+        return found if found or largest_first == in_order else self._find_in_turn(largest_first)
+
+    def _find_in_turn(self, jobs: Sequence[tuple[Request, Barred]]) -> dict[str, list[int]] | None:
+        found: dict[str, list[int]] = {}
+        held: list[tuple[Kind, Numbers]] = []
+        for request, barred in jobs:
+            if not (servers := self.find(request, barred)):
+                break
+            found[request.name] = servers
+            if len(found) < len(jobs):
+                held.append((kind_of(request), np.array(servers)))
+                self.hold(*held[-1], 0, +1)
+        for each in held:
+            self.hold(*each, 0, -1)
+        return found if len(found) == len(jobs) else None
 
     def resize(self, servers: Sequence[int], cores: int, memory_gib: float) -> None:
         """It empties them too, since what a job holds depends on its server's size."""
@@ -121,7 +148,7 @@ class Room:
         for block in blocks:
             self._summaries.pop(block, None)
 
-    def find(self, request: Request, barred: Sequence[Collection[int]]) -> list[int] | None:
+    def find(self, request: Request, barred: Barred) -> list[int] | None:
         """Servers on which it could start now."""
         found = _Found(list)
         kind, fits_somewhere = kind_of(request), False
@@ -137,9 +164,7 @@ class Room:
             self._missed[kind] = self._releases
         return None
 
-    def nearest(
-        self, request: Request, barred: Sequence[Collection[int]], kept: Collection[int]
-    ) -> list[int] | None:
+    def nearest(self, request: Request, barred: Barred, kept: Collection[int]) -> list[int] | None:
         """Servers that would hold it once the fewest CPU jobs have gone. `kept` come first."""
         needs, keeps_to_margin = self._needs(kind_of(request), 0, slice(None))
         could = self._usable & (self._beside_trainings >= needs).all(axis=0)
@@ -155,7 +180,7 @@ class Room:
         return self._fill(_Found(list), map(int, in_order), request, barred)
 
     def _fill(
-        self, found: _Found, servers: Iterable[int], job: Request, barred: Sequence[Collection[int]]
+        self, found: _Found, servers: Iterable[int], job: Request, barred: Barred
     ) -> list[int] | None:
         """Adds servers until one island has enough, and returns those."""
         for server in servers:

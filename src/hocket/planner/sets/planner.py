@@ -4,18 +4,19 @@ A set is unknown to them until all its parts wait. If it is one group, it then w
 
 With several groups, one at a time is in a queue. When that gets a place, the place is only noted,
 and the next group is queued at once. If all get one, the set starts. If one does not, the places
-are given back, and the set waits in that group's queue. So it holds nothing meanwhile.
+are given back, and the set waits in that group's queue. So it holds nothing meanwhile. Such a group
+is *tentative*: since its set may not start, no job is stopped or replanned for it, and since nobody
+knows when the set will begin, the group is not backfilled.
 
 Two busy queues could then pass a set back and forth for ever. So a group *keeps* its place while a
 later one waits, if it has once had no room when a later one had. All sets have their groups in one
 order, so no two wait for each other's servers.
 
-A set *rests* outside the queues, and is tried again now and then, if no queue can stand for what it
-lacks: its quota holds each group but not all, or its pool is too small for its parts without
-accelerators. Small jobs could keep a quota too full for ever. So a set that has long rested for
-one *gathers* it: each group keeps its place, and with that its part of the quota. Only one set of a
-tenant does so at a time, and it rests again if another job is ahead of it for the quota. So nothing
-waits for a part that is kept for something that waits for it.
+No queue can stand for the quota of several groups. So while that does not hold them all, the set
+*rests* outside the queues, and is tried again now and then. Small jobs could keep a quota too full
+for ever. So a set that has long rested *gathers* it: each group keeps its place, and with that its
+part of the quota. Only one set of a tenant does so at a time, and it rests again if another job is
+ahead of it for the quota. So nothing waits for a part that is kept for something that waits for it.
 
 Noted places are not in the log. A new planner begins where the log has the set's standing.
 """
@@ -23,6 +24,7 @@ Noted places are not in the log. A new planner begins where the log has the set'
 import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -46,6 +48,7 @@ from hocket.planner.sets.groups import Group, groups_of
 
 ANSWER_S = 5.0  # a busy planner has so long to place the next group
 REST_S = 30.0
+WATCHED = 64  # resting sets, which are tried as soon as enough of their quota is free
 PASSED_S = 3600.0  # before a set gathers its quota, which leaves servers idle
 LONGEST_KEPT_S = 6 * 3600.0  # since the group that is waited for may never fit
 
@@ -60,6 +63,18 @@ class _Set:
     keeping: set[int] = field(default_factory=set)  # the groups that keep a place
     passed_since_s: float = math.inf  # when it first rested for its quota
 
+    @property
+    def tenant(self) -> str:
+        return self.groups[0].request.tenant
+
+    @property
+    def accelerators(self) -> int:
+        return sum(group.request.accelerators for group in self.groups)
+
+    @property
+    def spans_gpu_queues(self) -> bool:
+        return sum(bool(group.request.accelerators) for group in self.groups) > 1
+
 
 class WithSets(WithCpuJobs):
     def __init__(self, trainings: Trainings, cluster: Cluster) -> None:
@@ -68,7 +83,10 @@ class WithSets(WithCpuJobs):
         self._sets: dict[str, _Set] = {}  # by number
         self._set_of: dict[str, str] = {}  # by waiting part
         self._with_places: dict[_Set, None] = {}
-        self._resting: dict[_Set, tuple[float, Explanation | None]] = {}  # until when, and why
+        self._resting: dict[_Set, float] = {}  # until when
+        self._over_quota: dict[_Set, None] = {}  # of those, the ones that running jobs keep out
+        self._unjudged: dict[_Set, None] = {}  # queued since the last round, whatever the quota
+        self._now_s = -math.inf
         self._gathering: dict[str, _Set] = {}  # by tenant
         self._unplanned: set[str] = set()  # parts that were started with no plan of their own
         self._is_asking = False  # a queue has changed since the last decision
@@ -80,10 +98,18 @@ class WithSets(WithCpuJobs):
     def tell(self, fact: Fact) -> None:
         if isinstance(fact, JobView) and (fact.together or fact.job in self._set_of):
             self._follow(fact)
-        else:
-            super().tell(fact)
+            return
+        super().tell(fact)
+        if isinstance(fact, SiteView) and fact.quotas:
+            queued = (it for it in self._sets.values() if it.queued is not None)
+            self._unjudged |= dict.fromkeys(it for it in queued if it.tenant in fact.quotas)
 
     def decide(self, now_s: float) -> list[Decision]:
+        self._now_s = now_s
+        self._wake_those_within_quota()
+        unjudged, self._unjudged = self._unjudged, {}
+        over = [it for it in unjudged if not it.places and self._is_over_quota(it)]
+        given_up = [each for waiting in over for each in self._rest(waiting)]
         decisions, self._is_asking = super().decide(now_s), False
         if not self._sets:
             return decisions
@@ -93,19 +119,17 @@ class WithSets(WithCpuJobs):
             if waiting.asked_s + ANSWER_S <= now_s or (is_at_rest and not self._is_asking):
                 decisions += self._give_back(waiting, now_s)
         rested = next(iter(self._resting), None)  # one at a time, or they would meet again
-        if rested and self._resting[rested][0] <= now_s and not self._is_asking:
-            del self._resting[rested]
-            self._assemble(rested)
-            self._consider_gathering(rested, now_s)
-            self._is_asking = True
-        return decisions
+        if rested and self._resting[rested] <= now_s and not self._is_asking:
+            self._wake(rested)
+        return given_up + decisions
 
     def explain(self, name: str) -> Explanation | None:
         if name not in self._set_of:
             return super().explain(name)
         waiting = self._sets[self._set_of[name]]
         if waiting.queued is None:
-            return self._resting[waiting][1] if waiting in self._resting else None
+            whole = Waiting("quota", parts=tuple(waiting.views), accelerators=waiting.accelerators)
+            return whole if waiting in self._resting else None
         group = waiting.groups[waiting.queued]
         if not isinstance(why := super().explain(group.name), Waiting):
             return None
@@ -154,23 +178,47 @@ class WithSets(WithCpuJobs):
         waiting.groups = groups_of(
             filter(None, (it.request for it in views.values())), self._cluster
         )
-        logged = [views[group.name] for group in waiting.groups]
-        first = next((n for n, view in enumerate(logged) if _has_earned(view)), 0)
-        self._enqueue(waiting, first)
+        self._begin(waiting)
+
+    def _begin(self, waiting: _Set) -> None:
+        logged = [waiting.views[group.name] for group in waiting.groups]
+        self._enqueue(waiting, next((n for n, view in enumerate(logged) if _has_earned(view)), 0))
+
+    def _wake(self, waiting: _Set) -> None:
+        del self._resting[waiting]
+        self._over_quota.pop(waiting, None)
+        self._consider_gathering(waiting)
+        self._begin(waiting)
+        self._is_asking = True
+
+    def _wake_those_within_quota(self) -> None:
+        """Before later jobs take it. Of each tenant one is woken, or they would meet."""
+        woken = set[str]()
+        for waiting in list(islice(self._over_quota, WATCHED)):
+            if waiting.tenant not in woken and not self._is_over_quota(waiting):
+                woken.add(waiting.tenant)
+                self._wake(waiting)
 
     def _dissolve(self, waiting: _Set) -> None:
+        self._leave_the_queues(waiting)
+        waiting.groups = []
+
+    def _leave_the_queues(self, waiting: _Set) -> None:
         for group in waiting.groups:
-            super().tell(JobView(group.name))
-        waiting.groups, waiting.places, waiting.queued = [], {}, None
-        self._with_places.pop(waiting, None)
-        self._resting.pop(waiting, None)
+            self._withdraw(group)
+        waiting.places, waiting.queued = {}, None
+        for each in self._with_places, self._resting, self._over_quota, self._unjudged:
+            each.pop(waiting, None)
         self._stop_gathering(waiting)
 
+    def _withdraw(self, group: Group) -> None:
+        for name in group.holders:
+            super().tell(JobView(name))
+
     def _enqueue(self, waiting: _Set, index: int) -> None:
-        group, waiting.queued = waiting.groups[index], index
-        request = _for_any_time(group.request) if index in waiting.keeping else group.request
+        group, waiting.queued, self._unjudged[waiting] = waiting.groups[index], index, None
         view = waiting.views[group.name]
-        super().tell(JobView(group.name, request, standing=view.standing, room=view.room))
+        super().tell(JobView(group.name, group.request, standing=view.standing, room=view.room))
 
     def _for_the_log(self, decision: Decision, now_s: float) -> Iterator[Decision]:
         if (name := getattr(decision, "job", "")) not in self._set_of:
@@ -191,7 +239,7 @@ class WithSets(WithCpuJobs):
             self._enqueue(waiting, lacking[0])
             return
         first, *others = (it for n, group in enumerate(groups) for it in group.starts(places[n]))
-        self._unplanned.update(it.name for each in groups if each.parts[1:] for it in each.parts)
+        self._unplanned.update(name for group in groups for name in group.unplanned)
         self._with_places.pop(waiting, None)
         waiting.queued = None
         yield replace(first, others=tuple(others))
@@ -208,52 +256,60 @@ class WithSets(WithCpuJobs):
             is_in_time = now_s <= waiting.asked_s + LONGEST_KEPT_S
             lacks_quota = not (is_in_time and self._can_gather(waiting, request))
         if lacks_quota and any(it.accelerators for it in placed):
-            waiting.passed_since_s = min(waiting.passed_since_s, now_s)
-            yield from self._rest(waiting, why, now_s)
+            yield from self._rest(waiting)
             return
-        of_cores = [it for it in placed if not it.accelerators]
-        if not (request.accelerators or self._cpu.could_hold_all_beside(request, of_cores)):
-            yield from self._rest(waiting, why, now_s)
-            return
-        if max(waiting.places) > queued and queued not in waiting.keeping:
+        if max(waiting.places) > queued:
             waiting.keeping.add(queued)
-            self._enqueue(waiting, queued)
         kept = {index for index in waiting.keeping & waiting.places.keys() if index < queued}
         if kept and (now_s > waiting.asked_s + LONGEST_KEPT_S or lacks_quota):
             waiting.keeping, kept = waiting.keeping - kept, set()
         for index in sorted(waiting.places.keys() - kept):
             view = waiting.views[waiting.groups[index].name]
-            super().tell(JobView(view.job))
+            self._withdraw(waiting.groups[index])
             del waiting.places[index]
             self._is_asking = True
             yield from _given_up(view)
         if not kept:
             del self._with_places[waiting]
 
-    def _consider_gathering(self, waiting: _Set, now_s: float) -> None:
-        if now_s < waiting.passed_since_s + PASSED_S or (queued := waiting.queued) is None:
+    def _consider_gathering(self, waiting: _Set) -> None:
+        is_due = self._now_s >= waiting.passed_since_s + PASSED_S
+        if not (is_due and waiting.accelerators <= self._quota(waiting)):
             return
-        if self._gathering.setdefault(waiting.groups[0].request.tenant, waiting) is waiting:
+        if self._gathering.setdefault(waiting.tenant, waiting) is waiting:
             earlier = enumerate(waiting.groups[:-1])
             waiting.keeping |= {index for index, group in earlier if group.request.accelerators}
-            self._enqueue(waiting, queued)
+
+    def _quota(self, waiting: _Set) -> float:
+        return self.trainings.site_quotas.get(waiting.tenant, math.inf)
+
+    def _is_over_quota(self, waiting: _Set) -> bool:
+        """Of a set with no places. One that gathers needs only a quota that could hold it."""
+        if not waiting.spans_gpu_queues or (quota := self._quota(waiting)) == math.inf:
+            return False
+        gathers = self._gathering.get(waiting.tenant) is waiting
+        return waiting.accelerators > quota - (
+            0 if gathers else self.trainings.held[waiting.tenant]
+        )
 
     def _can_gather(self, waiting: _Set, queued: Request) -> bool:
         """Whether the quota could hold the whole set, and only running jobs are in its way."""
-        quota = self.trainings.site_quotas.get(queued.tenant, math.inf)
-        needs = sum(group.request.accelerators for group in waiting.groups)
-        return needs <= quota < self.trainings.held[queued.tenant] + queued.accelerators
+        held = self.trainings.held[waiting.tenant]
+        return waiting.accelerators <= self._quota(waiting) < held + queued.accelerators
 
     def _stop_gathering(self, waiting: _Set) -> None:
         if waiting in self._gathering.values():
             self._gathering = {of: it for of, it in self._gathering.items() if it is not waiting}
             waiting.keeping, waiting.passed_since_s = set(), math.inf
 
-    def _rest(self, waiting: _Set, why: Explanation | None, now_s: float) -> Iterator[Decision]:
+    def _rest(self, waiting: _Set) -> Iterator[Decision]:
         for group in waiting.groups:
             yield from _given_up(waiting.views[group.name])
-        self._dissolve(waiting)
-        self._resting[waiting], self._is_asking = (now_s + REST_S, why), True
+        waiting.passed_since_s = min(waiting.passed_since_s, self._now_s)
+        self._leave_the_queues(waiting)
+        self._resting[waiting], self._is_asking = self._now_s + REST_S, True
+        if self._is_over_quota(waiting):
+            self._over_quota[waiting] = None
 
 
 def _given_up(view: JobView) -> Iterator[Decision]:
@@ -263,8 +319,3 @@ def _given_up(view: JobView) -> Iterator[Decision]:
 
 def _has_earned(view: JobView) -> bool:
     return bool(view.room) or view.standing not in (None, Standing(view.job))
-
-
-def _for_any_time(request: Request) -> Request:
-    """Nobody knows when a job in a kept place will end, and latest starts rest on that."""
-    return replace(request, time_limit_s=None) if request.accelerators else request
