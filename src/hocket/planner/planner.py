@@ -3,7 +3,7 @@
 import math
 from abc import ABC, abstractmethod
 from collections import Counter, defaultdict
-from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import chain
 from typing import NamedTuple
@@ -36,7 +36,7 @@ from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.contenders import contenders
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
-from hocket.planner.queueing.quotas import End, QuotaLine, end_of
+from hocket.planner.queueing.quotas import End, InLine, QuotaLine, counted_on_s, end_of
 from hocket.planner.slots import Slots, whole_segments
 
 __all__ = ["ENDING_S", "TICK_S", "Job", "Planner"]
@@ -81,6 +81,9 @@ class Planner(ABC):
         # Where pools share a quota, `_quotas` has this pool's part for now. Their owner sets these.
         self.site_quotas: Mapping[str, int] = self._quotas
         self.short_of_quota: Container[str] = ()  # tenants whose jobs in all pools want more
+        self.with_other_pools: Callable[[list[InLine]], Iterable[InLine]] = iter  # a tenant's line
+        self._pools = [self]
+        self._quota_lines: dict[str, list[InLine]] = {}  # as of the last `_claim_quotas`
         self.held: Counter[str] = Counter()  # accelerators, by tenant
         self._lingering: dict[str, _Lingering] = {}  # by job
         self._ending: dict[int, tuple[str, float]] = {}  # by such a server: the tenant, until when
@@ -96,7 +99,7 @@ class Planner(ABC):
 
     def share_quotas_with(self, others: Iterable["Planner"]) -> None:
         """The planners of the site's other pools."""
-        return
+        self._pools = [self, *others]
 
     def stand_by(self) -> None:
         """In place of `decide`, while another planner decides. Drops the work that facts left."""
@@ -464,32 +467,51 @@ class Planner(ABC):
             self._enqueue(replace(waiting, **fields))
         self._has_news = True
 
-    def _claim_quotas(self, requests: Iterable[Request]) -> Iterator[Request]:
-        """Those that their quotas let start: see `quotas`. One passes only if it has room now."""
-        lines: dict[str, QuotaLine] = {}
-        for request in requests:
-            if (tenant := request.tenant) not in self._quotas:
-                yield request
-                continue
-            if tenant not in lines:
-                ends = partial(self._ends_of, tenant)
-                lines[tenant] = QuotaLine(self._quota_left(tenant), ends, self.calendar.now_s)
-            line = lines[tenant]
+    def quota_lines(self, requests: Iterable[Request]) -> dict[str, list[InLine]]:
+        """By tenant, those of these jobs that its quota could hold. They are given in order.
+
+        A reservation's jobs go first only within their priority. Its first job that lacks room
+        claims too, and its later ones do not, so that its queue ties up only one job's worth.
+        """
+        lines, awaited = defaultdict[str, list[InLine]](list), set[tuple[str, str | None]]()
+        limited = (
+            it for it in requests if it.tenant in self._quotas and self._quota_could_hold(it)
+        )
+        for job in sorted(limited, key=lambda each: -each.priority):
+            claims = self.claims_quota(job.least)
+            if job.reserved and not (claims or self.slots.is_shut_out(job)):
+                claims = (job.tenant, job.reservation) not in awaited
+                awaited.add((job.tenant, job.reservation))
+            lines[job.tenant].append(InLine(job, claims))
+        return lines
+
+    def _claim_quotas(self, requests: Iterable[Request]) -> list[Request]:
+        """Those that their quotas let start, in the same order: see `quotas`."""
+        self._quota_lines = self.quota_lines(requests := list(requests))
+        granted = {job.name: job for own in self._quota_lines.values() for job in self._grant(own)}
+        allowed = (granted.get(it.name) if it.tenant in self._quotas else it for it in requests)
+        return list(filter(None, allowed))
+
+    def _grant(self, jobs: list[InLine]) -> Iterator[Request]:
+        """Of one tenant's line. A job passes only if it has room now."""
+        left = self._quota_left(tenant := jobs[0].request.tenant)
+        line = QuotaLine(left, partial(self._ends_of, tenant), self.calendar.now_s)
+        for request, claims, _ in jobs:
             capped = request.up_to(line.left)
             if line.is_blocked:
                 if line.lets_pass(capped) and self.slots.has_room_for(capped):
                     line.claim(capped)
                     yield replace(capped, passes=True, min_accelerators=0)
-            elif self.within_quota(capped, self._quota_left(tenant) - line.left):
+            elif self.within_quota(capped, left - line.left):
                 if not self._awaits_quota(request, line.left):
                     yield capped
-                if self.claims_quota(capped.least):
+                if claims:
                     line.claim(capped)
-            elif self._quota_could_hold(request) and self.claims_quota(capped.least):
+            elif claims:
                 line.reserve(capped)
                 if self._awaits_stops(request):
                     line.close()
-            if line.is_blocked and self._is_owed(request) and self._quota_could_hold(request):
+            if line.is_blocked and self._is_owed(request):
                 line.close()
 
     def _awaits_stops(self, request: Request) -> bool:
@@ -513,8 +535,16 @@ class Planner(ABC):
         return later.accelerators > request.up_to(left).accelerators
 
     def _ends_of(self, tenant: str) -> Iterator[End]:
-        for job in self._running_of.get(tenant, {}).values():
-            yield end_of(job.request, job.started_s)
+        """Of all that holds its quota, in any pool."""
+        now_s = self.calendar.now_s
+        for pool in self._pools:
+            for job in pool._running_of.get(tenant, {}).values():
+                yield end_of(job.request, job.started_s)
+            yield from (
+                end_of(it, now_s) for it in pool._in_backoff.values() if it.tenant == tenant
+            )
+            for last in (it for it in pool._lingering.values() if it.tenant == tenant):
+                yield counted_on_s(last.killed_s, now_s), len(last.servers) * pool.slots.width
 
     def _why_no_room(self, request: Request) -> Waiting:
         return Waiting("slots")

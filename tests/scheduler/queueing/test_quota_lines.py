@@ -7,7 +7,6 @@ from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Stop
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct
 from tests.scheduler.queueing.test_sets import POOLS, SiteWithSets, job
 from tests.scheduler.queueing.test_sets_decided_whole import FOR_LONG, noting, stoppable
@@ -23,7 +22,9 @@ def site_with(quota, gpu, old, max_delay_s=HOUR_S):
 
 def reserve(site, servers, **whose):
     whose = whose or {"users": ("alice",)}
-    site.do(commands.Reserve(NewReservation("paper", None, None, 3 * DAY_S, servers=servers, **whose)))
+    site.do(
+        commands.Reserve(NewReservation("paper", None, None, 3 * DAY_S, servers=servers, **whose))
+    )
     site.run(60)
     assert site.state.ledger.calendar
 
@@ -36,7 +37,6 @@ def urgent(spec):
     return replace(spec, priority=10)
 
 
-@known_bug("a reservation's jobs take the quota that a stop has freed")
 @pytest.mark.parametrize("in_it", ["the stopped job", "a waiting job"])
 def test_an_urgent_job_gets_the_quota_that_was_freed_for_it_beside_a_reservation(in_it):
     site = site_with(8, 3, 0)
@@ -48,11 +48,9 @@ def test_an_urgent_job_gets_the_quota_that_was_freed_for_it_beside_a_reservation
         site.submit(reserved(job(8)), FOR_LONG)
     stops, name = noting(site, Stop), site.submit(urgent(job(8)), FOR_LONG)
     site.run(HOUR_S)
-    with the_bug():
-        assert site.start_of([name]) and len(stops) == 1
+    assert site.start_of([name]) and len(stops) == 1
 
 
-@known_bug("a job that has started is counted as waiting too")
 def test_a_job_that_has_just_started_in_another_pool_is_counted_once():
     site = site_with(24, 1, 4)
     for _ in range(2):
@@ -63,11 +61,9 @@ def test_a_job_that_has_just_started_in_another_pool_is_counted_once():
     stops, name = noting(site, Stop), site.submit(urgent(job(8, "old")), FOR_LONG)
     site.run(HOUR_S)
     assert site.start_of([name])
-    with the_bug():
-        assert len(stops) == 1
+    assert len(stops) == 1
 
 
-@known_bug("a job that claims no quota is counted")
 def test_an_urgent_job_that_has_its_quota_stops_nobody_for_it():
     site = site_with(24, 1, 2, max_delay_s=0.0)
     entry = NewReservation("fans", None, None, 8 * HOUR_S, servers="server0", maintenance=True)
@@ -79,22 +75,18 @@ def test_an_urgent_job_that_has_its_quota_stops_nobody_for_it():
     stops = noting(site, Stop)
     site.run_for(urgent(job(16, "old")), HOUR_S), site.run_for(job(8, "old"), HOUR_S)
     site.run(1800)
-    with the_bug():
-        assert not stops
+    assert not stops
 
 
-@known_bug("a low job passes in the round in which the stop is decided")
 def test_no_job_passes_an_urgent_one_as_a_stop_is_decided_for_it():
     site = site_with(16, 4, 0)
     site.run_for(stoppable(job(8)), DAY_S)
     site.run(60)
     name, _ = site.run_for(urgent(job(16)), HOUR_S), site.run_for(job(8), 5 * HOUR_S)
     site.run(600)
-    with the_bug():
-        assert site.start_of([name])
+    assert site.start_of([name])
 
 
-@known_bug("a reservation's job claims quota only while it has room")
 @pytest.mark.parametrize("pool", ["gpu", "old"])
 def test_a_later_job_leaves_the_quota_to_the_first_job_of_a_reservation(pool):
     site = site_with(16, 3, 1)
@@ -105,8 +97,7 @@ def test_a_later_job_leaves_the_quota_to_the_first_job_of_a_reservation(pool):
     site.run(60)
     site.run_for(job(8, pool), 10 * DAY_S)
     site.run(HOUR_S)
-    with the_bug():
-        assert site.start_of([first]) == began_s + 600
+    assert site.start_of([first]) == began_s + 600
 
 
 def test_a_long_queue_in_a_reservation_ties_up_one_jobs_worth_of_a_quota():
@@ -121,7 +112,6 @@ def test_a_long_queue_in_a_reservation_ties_up_one_jobs_worth_of_a_quota():
     assert site.start_of([later])
 
 
-@known_bug("only the ends in the first job's own pool are counted")
 def test_no_job_passes_one_that_an_end_in_another_pool_gives_its_quota():
     site = site_with(40, 6, 2)
     began_s = site.now_s
@@ -131,6 +121,5 @@ def test_no_job_passes_one_that_an_end_in_another_pool_gives_its_quota():
     site.run(60)
     long, short = site.run_for(job(8), DAY_S), site.run_for(job(8), 60)
     site.run(1800)
-    with the_bug():
-        assert site.start_of([first]) == began_s + 600
-        assert site.start_of([short]) and not site.start_of([long])
+    assert site.start_of([first]) == began_s + 600
+    assert site.start_of([short]) and not site.start_of([long])

@@ -1,13 +1,17 @@
-"""Backfill within a quota.
+"""A tenant's line for its quota, and backfill within it.
 
-A tenant's waiting jobs claim its quota in order. The first that finds too little *reserves* the
-moment at which time limits will have freed enough. A later job *passes* it only if it will be gone
-by then, or fits in what the reservation leaves over. So no job is put off by a later one that keeps
-within those bounds, and large jobs do not starve.
+`Planner.quota_lines` alone says who stands in the line, in which order, and who claims. Starts,
+stops and the other pools all go by that, so quota that is freed for a job goes to that job.
+
+The first claim that finds too little *reserves* the moment at which time limits will have freed
+enough. A later job *passes* it only if it will be gone by then, or fits in what the reservation
+leaves over. So no job is put off by a later one that keeps within those bounds, and large jobs do
+not starve.
 """
 
 import math
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from hocket.model.job import Request
 
@@ -16,9 +20,18 @@ NO_LIMIT_S = 30 * 86_400.0  # after which a reservation counts on a job that has
 End = tuple[float, int]  # when so many accelerators come back
 
 
+class InLine(NamedTuple):
+    request: Request
+    claims: bool = True  # so that later jobs may not have its part
+    is_here: bool = True  # and not in another pool
+
+
 def end_of(request: Request, start_s: float) -> End:
-    killed_s = request.killed_s(start_s)
-    return killed_s if killed_s < math.inf else start_s + NO_LIMIT_S, request.accelerators
+    return counted_on_s(request.killed_s(start_s), start_s), request.accelerators
+
+
+def counted_on_s(killed_s: float, start_s: float) -> float:
+    return killed_s if killed_s < math.inf else start_s + NO_LIMIT_S
 
 
 class QuotaLine:

@@ -128,7 +128,9 @@ class WithSets(WithCpuJobs):
             return super().explain(name)
         waiting = self._sets[self._set_of[name]]
         if waiting.queued is None:
-            whole = Waiting("quota", parts=tuple(waiting.views), accelerators=waiting.accelerators)
+            groups = (it for it in waiting.groups if it.request.accelerators)
+            names = tuple(part.name for group in groups for part in group.parts)
+            whole = Waiting("quota", parts=names, accelerators=waiting.accelerators)
             return whole if waiting in self._resting else None
         group = waiting.groups[waiting.queued]
         if not isinstance(why := super().explain(group.name), Waiting):
@@ -186,9 +188,12 @@ class WithSets(WithCpuJobs):
 
     def _wake(self, waiting: _Set) -> None:
         del self._resting[waiting]
-        self._over_quota.pop(waiting, None)
         self._consider_gathering(waiting)
-        self._begin(waiting)
+        if self._is_over_quota(waiting):
+            self._stay_out(waiting)
+        else:
+            self._over_quota.pop(waiting, None)
+            self._begin(waiting)
         self._is_asking = True
 
     def _wake_those_within_quota(self) -> None:
@@ -305,8 +310,11 @@ class WithSets(WithCpuJobs):
     def _rest(self, waiting: _Set) -> Iterator[Decision]:
         for group in waiting.groups:
             yield from _given_up(waiting.views[group.name])
-        waiting.passed_since_s = min(waiting.passed_since_s, self._now_s)
         self._leave_the_queues(waiting)
+        self._stay_out(waiting)
+
+    def _stay_out(self, waiting: _Set) -> None:
+        waiting.passed_since_s = min(waiting.passed_since_s, self._now_s)
         self._resting[waiting], self._is_asking = self._now_s + REST_S, True
         if self._is_over_quota(waiting):
             self._over_quota[waiting] = None

@@ -6,9 +6,9 @@ cannot gather any, so once it has waited for the site's maximum delay they are s
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
-from itertools import islice
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import islice, takewhile
 from typing import NamedTuple
 
 from hocket.model.job import Request
@@ -16,6 +16,7 @@ from hocket.planner.job import Job
 from hocket.planner.packing.selection import EFFORT
 from hocket.planner.packing.window import LEAST_EFFORT, Entry, Window
 from hocket.planner.queueing.promise import waiting_since_s
+from hocket.planner.queueing.quotas import InLine
 from hocket.planner.slots import Slots
 from hocket.planner.stops.mover import JOBS_PER_EFFORT, URGENT_RETRY_S, Mover
 from hocket.planner.stops.rooms import Rooms
@@ -42,9 +43,8 @@ class QuotaStops:
         self._slots, self._window, self._rooms, self._mover = slots, window, rooms, mover
         self._held, self._running_of, self._max_delay_s = held, running_of, max_delay_s
         self.pools: list[QuotaStops] = [self]  # its owner adds any others
-        self._firsts: dict[str, Request] = {}  # by tenant, of the jobs that claim its quota here
         self._tried: dict[str, _Try] = {}  # by tenant
-        self._most_effort = 0  # in this call
+        self._most_effort, self._has_stopped = 0, False  # in this call
 
     def are_under_way_for(self, request: Request) -> bool:
         """Whether jobs that it outranks are about to give back their part of its quota."""
@@ -52,40 +52,43 @@ class QuotaStops:
         return any(it.tenant == request.tenant and it.priority < request.priority for it in leaving)
 
     def take_back(
-        self, claims: Sequence[Request], held_back: Container[str], quotas: Mapping[str, int]
-    ) -> None:
-        """`claims` has waiting jobs in the order of the queue, and `held_back` names tenants."""
-        self._firsts = {job.tenant: job for job in reversed(claims)}
+        self,
+        lines: Mapping[str, list[InLine]],
+        with_other_pools: Callable[[list[InLine]], Iterable[InLine]],
+        quotas: Mapping[str, int],
+    ) -> bool:
+        """For the tenants of these lines, whose quotas hold a job back. Says if any is stopped."""
         lowest = min(pool._mover.stoppable.lowest for pool in self.pools)
-        urgent = defaultdict[str, list[Request]](list)
-        for job in claims:
-            if job.priority > lowest and job.tenant in held_back:
-                urgent[job.tenant].append(job)
+        urgent = {
+            tenant: names
+            for tenant, line in lines.items()
+            if (names := frozenset(job.name for job, *_ in line if job.priority > lowest))
+        }
         self._tried = {tenant: self._tried.get(tenant, _Try()) for tenant in urgent}
         self._most_effort, now_s = self._window.effort + EFFORT, self._window.now_s
+        self._has_stopped = False
         for tenant in sorted(urgent, key=lambda each: self._tried[each].at_s):
-            tried, names = self._tried[tenant], frozenset(job.name for job in urgent[tenant])
+            tried, names, line = self._tried[tenant], urgent[tenant], lines[tenant]
             is_due = not names <= tried.names or abs(now_s - tried.at_s) >= URGENT_RETRY_S
             if is_due and self._window.effort < self._most_effort:
                 self._tried[tenant] = _Try(now_s, names)
-                self._serve(urgent[tenant], quotas[tenant])
+                above = takewhile(lambda it: it.request.priority > lowest, with_other_pools(line))
+                self._serve(line[0].request, above, quotas[tenant])
+        return self._has_stopped
 
-    def _serve(self, jobs: list[Request], quota: int) -> None:
+    def _serve(self, first: Request, line: Iterable[InLine], quota: int) -> None:
         """One tenant's jobs, until one must go on waiting, since the later ones wait for it."""
-        now_s, tenant = self._window.now_s, jobs[0].tenant
-        if not (running := self._outranked_by(jobs[0])):
+        now_s, tenant = self._window.now_s, first.tenant
+        if not (running := self._outranked_by(first)):
             return
         self._mover.retry_s = min(self._mover.retry_s, now_s + URGENT_RETRY_S)
         left = quota - sum(pool._held[tenant] for pool in self.pools)
         left += sum(each.accelerators for each in self._leaving() if each.tenant == tenant)
-        firsts = (pool._firsts.get(tenant) for pool in self.pools if pool is not self)
-        elsewhere = list(filter(None, firsts))
-        for request in jobs:
-            own = left - sum(other.fewest for other in elsewhere if _place(other) < _place(request))
-            if request.fewest <= own:
-                left -= request.up_to(own).accelerators
+        for request, claims, is_here in line:
+            if request.fewest <= left or not is_here:
+                left -= claims * request.up_to(left).accelerators
                 continue
-            if request is not jobs[0] and self._window.effort >= self._most_effort:
+            if request is not first and self._window.effort >= self._most_effort:
                 self._tried[tenant] = _Try(now_s)  # the next call goes on
                 return
             self._window.effort += LEAST_EFFORT + len(running) // JOBS_PER_EFFORT
@@ -95,13 +98,14 @@ class QuotaStops:
                 if job.request.priority < request.priority
                 if pool._mover.stoppable.may_ask(job, now_s)
             }
-            largest = request.up_to(own + _held_by(lower))
+            largest = request.up_to(left + _held_by(lower))
             for size in {each.accelerators: each for each in (largest, request.least)}.values():
-                if going := self._stop_for(size, size.accelerators - own, lower):
+                if going := self._stop_for(size, size.accelerators - left, lower):
                     left += _held_by(going) - size.accelerators
+                    self._has_stopped = True
                     break
             else:
-                if not self._slots.is_choosy(request):  # which would claim nothing
+                if claims:
                     return
 
     def _stop_for(
@@ -160,7 +164,3 @@ class QuotaStops:
 
 def _held_by(jobs: Iterable[Job]) -> int:
     return sum(job.request.accelerators for job in jobs)
-
-
-def _place(request: Request) -> tuple[int, float, int]:
-    return -request.priority, request.submit_s, request.number

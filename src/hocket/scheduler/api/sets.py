@@ -133,7 +133,7 @@ def explain(job: JobDetail, why: Explanation | None) -> Iterator[str]:
 def _in_a_queue(own: list[JobSummary], every: Sequence[JobSummary], why: Waiting) -> str:
     labels = words.listing([it.label for it in own], 8)
     text = f"The set waits for {labels}"
-    if len(own) > 1:
+    if len(own) > 1 and why.accelerators:
         text += f", as one request for {words.count(why.accelerators, 'accelerator')}"
     if len(own) < sum(it.state not in FINISHED for it in every):
         return f"{text}. Its other parts must find room at the same time, or it waits on."

@@ -39,6 +39,7 @@ from hocket.model.planning import (
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.policies.baselines import BestFit, StandIn
+from hocket.planner.queueing.quotas import InLine
 from hocket.scheduler.planning.pool_cluster import PoolCluster
 
 _Make = Callable[[Cluster], Planner]
@@ -123,6 +124,7 @@ class Pools:
             self._allow(pool, self._allowances(pool, claims))
             pool.planner.lender.lent_elsewhere = self._lent_outside(pool)
             pool.planner.short_of_quota = self._short_of_quota(claims)
+            pool.planner.with_other_pools = partial(self._with_others, pool, claims)
             for decision in pool.planner.decide(now_s):
                 self._note(decision)
                 decisions.append(pool.part.decision_outside(decision))
@@ -177,12 +179,17 @@ class Pools:
 
     def _claims(self, pool: _Pool, now_s: float) -> dict[str, list[Request]]:
         """By tenant, the foremost waiting jobs that its quota could hold, in order."""
-        claims = defaultdict[str, list[Request]](list)
-        for request in pool.planner.in_order(now_s) if self._quotas else ():
-            is_small_enough = request.fewest <= self._quotas.get(request.tenant, 0)
-            if is_small_enough and pool.planner.claims_quota(request):
-                claims[request.tenant].append(request)
-        return claims
+        lines = pool.planner.quota_lines(pool.planner.in_order(now_s)) if self._quotas else {}
+        claims = {tenant: [it.request for it in own if it.claims] for tenant, own in lines.items()}
+        return {tenant: own for tenant, own in claims.items() if own}
+
+    def _with_others(self, pool: _Pool, claims: _Claims, line: list[InLine]) -> Iterator[InLine]:
+        """A tenant's line in one pool, with those claims of the others that count there."""
+        own, tenant = {it.request.name: it for it in line}, line[0].request.tenant
+        here = [it.request for it in line]
+        by_pool = [here if each is pool else its.get(tenant, []) for each, its in claims.items()]
+        for request in self._counted_in(pool, by_pool):
+            yield own.get(request.name) or InLine(request, is_here=False)
 
     def _lent_outside(self, pool: _Pool) -> Counter[str]:
         others = (each.planner.lender for each in self._pools.values() if each is not pool)
