@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
+from hocket.model.messages import Exit
 from hocket.model.planning import Replan, Stop
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.test_sets import submission
@@ -141,3 +142,20 @@ def test_a_place_that_is_only_noted_replans_no_running_job():
     site.run(600)
     assert not site.start_of(parts)
     assert not plans
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_a_set_that_restarts_is_in_no_queue_while_a_cancelled_part_is_stopping(count):
+    site = SiteWithSets(Cluster.regular(1, count))
+    *others, last = site.submit_set(*[replace(job(8), restarts=1)] * count)
+    site.run(60)
+    site.silence(server := site.state.jobs[last].placement.servers[0])
+    site.do(commands.Cancel(last, "admin"))
+    site.end_task(site.state.jobs[others[0]].placement.servers[0], others[0], Exit("exited", 1))
+    site.run(60)
+    later = site.run_for(job(8 * len(others)), 60)
+    site.run(120)
+    assert site.state.jobs[last].state == "stopping" and site.start_of([later])
+    site.hear(server)
+    site.run(120)
+    assert {(it.state, it.attempt) for it in map(site.state.jobs.get, others)} == {("running", 2)}
