@@ -130,6 +130,8 @@ class SiteView(Struct, frozen=True, tag=True, omit_defaults=True):
     usage: UsageCounted | None = None
     timing: bool | None = None
     stale_plans: tuple[str, ...] = ()  # running jobs that no planner has timed as they now are
+    # Not of the ledger: the planner of CPU jobs tells that of trainings. See `planner.cpu.loans`.
+    unlent: tuple[int, ...] | None = None  # servers on which no borrower may start
 
 
 class JobMeasured(Struct, frozen=True, tag=True):
@@ -183,6 +185,7 @@ StopReason = Literal[
     "priority",  # `for_job` has a higher priority
     "emptying",  # it fits beside other small jobs, and would leave its server empty
     "growth",  # it has fewer servers than it asked for, and more are idle
+    "reservation",  # it borrows, and `for_job`, a CPU job of the reservation, needs its cores
 ]
 
 

@@ -239,6 +239,8 @@ class Planner(ABC):
         self._set_quotas(view.quotas)
         if view.borrow_limits:
             self.lender.set_limits(view.borrow_limits)
+        if view.unlent is not None:
+            self.lender.unlent = frozenset(view.unlent)
 
     def _set_quotas(self, quotas: Mapping[str, int | None]) -> None:
         are_others = any((most is None) == (it in self._quotas) for it, most in quotas.items())

@@ -9,7 +9,6 @@ from hocket.model.plan import Placement
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import validator
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct
 from tests.scheduler.queueing.test_sets import POOLS, SiteWithSets, job
 from tests.scheduler.queueing.test_sets_decided_whole import FOR_LONG, stoppable
@@ -29,7 +28,6 @@ def sharing_a_server(servers):
     return site, borrower
 
 
-@known_bug("a small owner looks only at shared servers")
 @pytest.mark.parametrize("how", ["as the head", "by backfill", "by a stop for its quota"])
 def test_a_small_owner_evicts_nobody_beside_an_idle_server(how):
     site, borrower = sharing_a_server(4)
@@ -43,8 +41,7 @@ def test_a_small_owner_evicts_nobody_beside_an_idle_server(how):
     small = site.run_for(job(4), HOUR_S)
     site.run(600)
     assert site.start_of([small])
-    with the_bug():
-        assert site.state.jobs[borrower].attempt == 1
+    assert site.state.jobs[borrower].attempt == 1
 
 
 def test_a_small_owner_evicts_if_no_server_is_idle():
@@ -56,7 +53,9 @@ def test_a_small_owner_evicts_if_no_server_is_idle():
 
 def with_a_reservation(pools, servers=1):
     cluster = Cluster.regular(1, servers + pools - 1)
-    site = SiteWithSets(cluster.with_pools(POOLS[:pools], (1,) + (0,) * servers if pools > 1 else ()))
+    site = SiteWithSets(
+        cluster.with_pools(POOLS[:pools], (1,) + (0,) * servers if pools > 1 else ())
+    )
     site.has_true_clock = True
     own = f"server[{pools - 1}-{cluster.servers - 1}]"
     site.do(commands.Reserve(NewReservation("paper", None, None, DAY_S, own, users=("alice",))))
@@ -64,7 +63,6 @@ def with_a_reservation(pools, servers=1):
     return site
 
 
-@known_bug("a borrower takes a reservation's cores")
 @pytest.mark.parametrize("pools", [1, 2])
 def test_a_borrower_waits_for_the_cpu_job_of_a_reservation(pools):
     site = with_a_reservation(pools)
@@ -73,21 +71,17 @@ def test_a_borrower_waits_for_the_cpu_job_of_a_reservation(pools):
     site.elect()
     borrower = site.submit(BORROWER, FOR_LONG, "bob")
     site.run(2 * HOUR_S)
-    with the_bug():
-        assert site.state.jobs[own].attempt == 1 and site.start_of([borrower]) == began_s + HOUR_S
+    assert site.state.jobs[own].attempt == 1 and site.start_of([borrower]) == began_s + HOUR_S
 
 
-@known_bug("a borrower takes a reservation's cores")
 def test_the_log_refuses_a_borrower_the_server_of_such_a_job():
     site = with_a_reservation(1)
     site.submit(RESERVED, FOR_LONG)
     site.settle()
     borrower = site.state.jobs[site.submit(BORROWER, FOR_LONG, "bob")]
-    with the_bug():
-        assert validator.objection(site.state, borrower, Placement((0,), tuple(range(8))))
+    assert validator.objection(site.state, borrower, Placement((0,), tuple(range(8))))
 
 
-@known_bug("a CPU job evicts nobody")
 @pytest.mark.parametrize("pools", [1, 2])
 def test_the_cpu_job_of_a_reservation_evicts_as_few_borrowers_as_it_must(pools):
     site = with_a_reservation(pools, servers=2)
@@ -98,9 +92,8 @@ def test_the_cpu_job_of_a_reservation_evicts_as_few_borrowers_as_it_must(pools):
     site.run(30)
     site.elect()
     site.run(600)
-    with the_bug():
-        assert site.start_of([own]) and site.state.jobs[own].attempt == 1
-        assert sum(site.state.jobs[it].totals.evictions for it in borrowers) == 1
+    assert site.start_of([own]) and site.state.jobs[own].attempt == 1
+    assert sum(site.state.jobs[it].totals.evictions for it in borrowers) == 1
 
 
 def test_a_cpu_job_outside_a_reservation_evicts_nobody():

@@ -1,7 +1,8 @@
 """Adds CPU jobs to any planner of trainings, which never hears of them.
 
 It follows that planner's facts and starts, to know what trainings hold. So no training is placed
-later or elsewhere because of a CPU job. One that is in the way is ended by the validator.
+later or elsewhere because of a CPU job. One that is in the way is ended by the validator. Only
+borrowers give way, to the CPU jobs of a reservation: see `loans`.
 """
 
 import math
@@ -24,6 +25,7 @@ from hocket.model.planning import (
     SiteView,
     Standing,
     Start,
+    Stop,
 )
 from hocket.planner.cpu.pool import CpuPool
 
@@ -53,6 +55,7 @@ class CpuPlanner:
         self._requests: dict[str, Request] = {}  # of queued and running jobs of both kinds
         self._link_gbps = list(cluster.link_gbps)
         self._is_relinked = True  # since the pools were last told
+        self._unlent = set[int]()  # as the trainings' planner was last told
         self._add_servers(range(cluster.servers), usable=True)
 
     @property
@@ -92,11 +95,19 @@ class CpuPlanner:
                 request = self._requests[each.job]
                 self._pool_for(request).run(request, each.placement, now_s)
 
-    def decide(self, now_s: float) -> list[Start | Standing]:
+    def decide(self, now_s: float) -> list[Start | Stop | Standing]:
         for pool in self._pools.values() if self._is_relinked else ():
             pool.relink(replace(self._cluster, link_gbps=tuple(self._link_gbps)))
         self._is_relinked = False
         return [start for pool in self._pools.values() for start in pool.decide(now_s)]
+
+    def news_of_loans(self) -> SiteView | None:
+        """For the trainings' planner, if the servers that may not be lent have changed."""
+        if not any(pool.loans.has_news for pool in self._pools.values()):
+            return None
+        old = self._unlent
+        self._unlent = set[int]().union(*(pool.unlent() for pool in self._pools.values()))
+        return None if old == self._unlent else SiteView(unlent=tuple(sorted(self._unlent)))
 
     def explain(self, name: str) -> Explanation | None:
         pool = self._pool_for(self._requests[name])
@@ -152,6 +163,9 @@ class WithCpuJobs:
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
+        if news := self._cpu.news_of_loans():
+            self._has_news = True
+            self.trainings.tell(news)
         is_for_cpu_jobs = self._has_cpu_news or self._cpu.busy
         may_rest = is_for_cpu_jobs and now_s < self._rests_until_s
         if self._has_news or self.trainings.busy or not may_rest:

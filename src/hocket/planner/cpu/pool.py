@@ -30,12 +30,15 @@ from hocket.model.planning import (
     ServerView,
     Standing,
     Start,
+    Stop,
     UsageCounted,
     Waiting,
 )
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.usage import cores_of
+from hocket.planner.cpu.holder import Holder
+from hocket.planner.cpu.loans import Loans
 from hocket.planner.cpu.reach import islands_by_server
 from hocket.planner.cpu.room import BLOCK, Kind, Room, kind_of
 from hocket.planner.queueing.calendar import Calendar
@@ -66,36 +69,20 @@ class _Keeper:
     chosen_s: float
 
 
-@dataclass(eq=False, slots=True)
-class _Holder:
-    """A running job of either kind."""
-
-    request: Request
-    placement: Placement
-    started_s: float
-
-    @property
-    def slots(self) -> int:
-        return len(self.placement.slots)
-
-    @property
-    def killed_s(self) -> float:
-        return self.request.killed_s(self.started_s)
-
-
 class CpuPool:
     def __init__(self, pool: Pool, min_run_s: float) -> None:
         self.queue = _Queue()
         self.is_due = False  # something has changed that may let a job start
-        self._name = pool.name
+        self.loans = Loans()
+        self._name, self._lends = pool.name, bool(pool.accelerators_per_server)
         self._room = Room(ServerSize.of(pool))
         self._scene = fit.Scene(pool, Fleet())
         self._calendar = Calendar(self._scene, min_run_s)
         self._servers: list[int] = []  # the cluster's numbers, by the pool's own
         self._own: dict[int, int] = {}
-        self._holders: dict[str, _Holder] = {}
-        self._uncounted: dict[_Holder, None] = {}  # trainings, until a CPU job needs the room
-        self._on: list[tuple[_Holder, ...]] = []  # by server
+        self._holders: dict[str, Holder] = {}
+        self._uncounted: dict[Holder, None] = {}  # trainings, until a CPU job needs the room
+        self._on: list[tuple[Holder, ...]] = []  # by server
         self._resized: dict[int, tuple[int, float]] = {}  # since the last decision
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._cores: Counter[User] = Counter()  # that running CPU jobs hold
@@ -103,6 +90,8 @@ class CpuPool:
         self._next_s: dict[str, float] = {}  # by job, since when it has been its user's next
         self._keepers: dict[str | None, _Keeper] = {}  # by reservation
         self._sought_s: dict[str | None, float] = {}  # likewise, if one was sought just now
+        self._evicted_s = -math.inf  # when borrowers were last looked through
+        self._evictions_are_put_off = False
 
     def add_servers(self, cluster: Cluster, servers: list[int], usable: bool) -> None:
         for server in servers:
@@ -120,6 +109,10 @@ class CpuPool:
     def note_calendar(self, reservations: Iterable[Reservation]) -> None:
         own = tuple(each.within(self._name, self._own) for each in reservations)
         self._calendar.note(own)
+        self.loans.has_news = True
+
+    def unlent(self) -> set[int]:
+        return self.loans.unlent(self._calendar.entries)
 
     def follow_server(self, server: int, view: ServerView) -> None:
         self._room.set_usable(own := self._own[server], view.usable)
@@ -136,7 +129,8 @@ class CpuPool:
         """Of a training, only where it runs matters."""
         name, waiting = view.job, view.waiting
         if view.request and view.placed:
-            self._follow_holder(view.request, view.placed)
+            self._follow_holder(view.request, placed := view.placed)
+            self._holders[name].is_leaving = placed.stopping_s is not None or bool(placed.still_on)
         elif not waiting or waiting.accelerators:
             if name in self._holders or name in self.queue.names:
                 self._forget(name)
@@ -152,7 +146,8 @@ class CpuPool:
         holder, placement = self._holders.get(request.name), placed.placement
         if placed.still_on:
             placement = replace(placement, servers=placed.still_on)
-        if not holder or holder.placement != placement:
+        is_same = holder and holder.request.may_run_again == request.may_run_again
+        if not (holder and is_same and holder.placement == placement):
             self.run(request, placement, placed.started_s)
             return
         if holder.request.time_limit_s != request.time_limit_s and not holder.slots:
@@ -166,10 +161,12 @@ class CpuPool:
         self.is_due = True
 
     def run(self, request: Request, placement: Placement, started_s: float) -> None:
-        holder = _Holder(request, placement, started_s)
+        holder = Holder(request, placement, started_s)
         if request.name in self._holders or not placement.slots:
             self._forget(request.name)
         self._holders[request.name], self.is_due = holder, True
+        if self._lends:
+            self.loans.add(holder)
         if placement.slots:
             self._uncounted[holder] = None
         else:
@@ -179,30 +176,35 @@ class CpuPool:
         self.queue.discard(name)
         self._calendar.forget(name)
         self._next_s.pop(name, None)
-        if (holder := self._holders.pop(name, None)) in self._uncounted:
+        self.loans.forget(name)
+        if holder := self._holders.pop(name, None):
+            self.loans.remove(holder)
+        if holder in self._uncounted:
             del self._uncounted[holder]
         elif holder:
             self._count([holder], -1)
         self._keepers = {key: it for key, it in self._keepers.items() if it.request.name != name}
         self.is_due = True
 
-    def decide(self, now_s: float) -> list[Start | Standing]:
+    def decide(self, now_s: float) -> list[Start | Stop | Standing]:
         for name in self._calendar.advance(now_s, self.queue.names):
             self.is_due = True  # it may be beside another
             if due := self.queue.get(name):
+                self.loans.forget(name)
                 self._add(due)
         for reservation, keeper in list(self._keepers.items()):
             keeper.request = self.queue.get(keeper.request.name) or keeper.request
             if _reservation(keeper.request) != reservation:
                 del self._keepers[reservation]
         stale = [it.request for it in self._keepers.values() if now_s >= it.chosen_s + REVIEW_S]
-        is_due, self.is_due = self.is_due or stale, False
+        is_due, self.is_due = self.is_due or stale or self._evictions_are_put_off, False
         if not (is_due and len(self.queue)):
             return []
         self._update_room()
         for request in stale:
             self._review([request], now_s)
-        starts: list[Start] = []
+        self._evictions_are_put_off = False
+        starts, stops = list[Start](), list[Stop]()
         passed, unheard = set[object](), list[Request]()  # the latter may yet keep servers
         for request in self._in_order(now_s):
             if self._likeness(request, now_s) in passed or self._is_shut_out(request):
@@ -213,12 +215,34 @@ class CpuPool:
             if not found:
                 passed.add(self._likeness(request, now_s))
                 unheard.append(request)
+                stops += self._evict_for(request, now_s)
                 continue
             first, *others = [self._start(it, found[it.name], now_s) for it in self._parts(request)]
             starts.append(replace(first, others=tuple(others)))
             if len(starts) == STARTS_A_CALL:
                 break
-        return [*starts, *self._note_next(now_s)]
+        return [*starts, *stops, *self._note_next(now_s)]
+
+    def _evict_for(self, request: Request, now_s: float) -> Iterator[Stop]:
+        if not (request.reserved and self.loans.borrowers) or request.is_tentative:
+            self.loans.forget(request.name)
+            return
+        if len(self._servers) > BLOCK and 0 < now_s - self._evicted_s < REVIEW_S:
+            self._evictions_are_put_off = True
+            return
+        self._evicted_s = now_s
+
+        def is_near(borrower: Holder) -> bool:
+            return any(self._own[it] not in request.closed for it in borrower.placement.servers)
+
+        def find() -> set[int]:
+            found = self._find(request, now_s) or {}
+            return {self._servers[own] for servers in found.values() for own in servers}
+
+        there = list(filter(is_near, self.loans.borrowers))
+        for borrower in self.loans.take_back(request.name, there, self._count, find):
+            borrower.is_leaving = True
+            yield Stop(borrower.request.name, "reservation", request.name)
 
     def _parts(self, request: Request) -> list[Request]:
         return [request, *map(self._calendar.marked, request.beside)]
@@ -256,7 +280,7 @@ class CpuPool:
             return Waiting("behind", behind=keeper.request.name)
         return Waiting("new")
 
-    def _count(self, holders: Iterable[_Holder], sign: int) -> None:
+    def _count(self, holders: Iterable[Holder], sign: int) -> None:
         alike = defaultdict[tuple[Kind, int], list[int]](list)
         for holder in holders:
             request, servers = holder.request, holder.placement.servers

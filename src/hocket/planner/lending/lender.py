@@ -37,6 +37,7 @@ class Lender:
         self.busy = False
         self.limits: dict[str, int] = {}  # by tenant, the most accelerators that it may borrow
         self.lent_elsewhere: Mapping[str, int] = {}  # likewise, what it has in other pools
+        self.unlent = frozenset[int]()  # servers that reservations' CPU jobs need
         self._graces_s = Counter[float]()  # of those that run or wait
         self._grace_s: dict[str, float] = {}  # by job
         self.last_tasks: set[str] = set()  # of these only some are left, which are only slots
@@ -151,6 +152,7 @@ class Lender:
         is_open = np.ones(len(self._slots.rack_of), np.bool_)
         closed = fit.barred(request, self._scene, "equipment")
         is_open[as_array(self._slots.avoided(replace(request, too_small=closed)))] = False
+        is_open[as_array(self.unlent)] = False
         if self._calendar.entries:
             is_open[as_array(self._calendar.closed_to(request, self._now_s))] = False
         return is_open

@@ -107,7 +107,7 @@ class PlacingLender(Lender):
         return drafts[0].lost if drafts else math.inf
 
     def _scenery(self) -> object:
-        others = dict(self.limits), dict(self.lent_elsewhere), self._calendar.entries
+        others = dict(self.limits), dict(self.lent_elsewhere), self._calendar.entries, self.unlent
         return self._slots.changes, self._told, others
 
     def _rank(self, request: Request) -> tuple[float, ...]:

@@ -12,14 +12,14 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.planner.compiled import Flags, Floats, Ints
-from hocket.planner.lending.borrowers import Borrowers
+from hocket.planner.lending.borrowers import NOBODY, Borrowers
 from hocket.planner.lending.by_rack import ByRack
 from hocket.planner.lending.prices import prices_of
 from hocket.planner.lending.search import Search, Site
 from hocket.planner.network.senders import Network
 from hocket.planner.placement.drafts import Draft
 from hocket.planner.placement.placer import Candidate, Placer, Shape
-from hocket.planner.slots import Slots
+from hocket.planner.slots import Slots, as_array
 
 SHARED_TRIED = 32  # part-used servers, for a job that is smaller than one
 
@@ -55,6 +55,18 @@ class Sparer:
             key=lambda server: self._borrowers.cheapest_slots(server, accelerators, costs_s)[0],
             default=None,
         )
+
+    def evicts(self, server: int, accelerators: int) -> bool:
+        """Whether a small job needs lent slots there."""
+        if not self._borrowers.lent[server]:
+            return False
+        holders = self._borrowers.holder[server, list(self._slots.free_slots(server))]
+        return int(np.count_nonzero(holders == NOBODY)) < accelerators
+
+    def has_vacant_server_but(self, servers: frozenset[int]) -> bool:
+        vacant = self._borrowers.vacant()
+        vacant[as_array(servers)] = False
+        return bool(vacant.any())
 
     def slots_on(self, server: int, accelerators: int, now_s: float) -> tuple[int, ...]:
         costs_s = self._borrowers.costs_s(now_s)

@@ -8,7 +8,7 @@ cannot gather any, so once it has waited for the site's maximum delay they are s
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import islice, takewhile
+from itertools import takewhile
 from typing import NamedTuple
 
 from hocket.model.job import Request
@@ -137,11 +137,8 @@ class QuotaStops:
         return going
 
     def _keep_slots_beside_others(self, request: Request) -> bool:
-        avoided = self._slots.avoided(request)
-        shared = (
-            it for it in self._slots.shared_with_room(request.accelerators) if it not in avoided
-        )
-        self._rooms.keep(request, tuple(islice(shared, 1)))
+        server = self._mover.server_to_share(request)
+        self._rooms.keep(request, () if server is None else (server,))
         return request.name in self._rooms
 
     def _is_overdue(self, request: Request) -> bool:

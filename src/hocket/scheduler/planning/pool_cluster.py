@@ -98,7 +98,8 @@ class PoolCluster:
         link_gbps = {at: gbps * self._shares[at] for at, gbps in links if at is not None}
         pool, calendar = self.cluster.pool(None).name, view.calendar
         calendar = calendar and tuple(each.within(pool, self._own_server) for each in calendar)
-        return replace(view, cluster=None, link_gbps=link_gbps, calendar=calendar)
+        unlent = view.unlent and self._within(tuple(self._own_server.keys() & view.unlent))
+        return replace(view, cluster=None, link_gbps=link_gbps, calendar=calendar, unlent=unlent)
 
     def decision_outside(self, decision: Decision) -> Decision:
         outer = self._servers.__getitem__

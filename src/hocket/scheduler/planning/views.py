@@ -23,7 +23,8 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
         return JobView(name, _request(job, ledger).at_size(claim.accelerators), placed)
     keeping = Keeping(job.accelerators, job.keeps_until_s) if job.keeps_until_s else None
     in_backoff = bool(job.backoff.until_s)
-    if job.state != "queued" or (in_backoff and not keeping):
+    awaits_a_part = job.starts_with and job.backoff.awaits_a_part
+    if job.state != "queued" or (in_backoff and not keeping) or awaits_a_part:
         return JobView(name)
     standing = None if in_backoff else job.standing
     if job.starts_with > 1 and (part := job.spec.part):

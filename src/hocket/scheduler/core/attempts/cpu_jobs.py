@@ -10,6 +10,7 @@ from itertools import chain
 from hocket.model.plan import Placement
 from hocket.model.resources import SEATS, Amount, ServerSize
 from hocket.scheduler.core.attempts import loans
+from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
@@ -39,6 +40,14 @@ def objection(state: State, job: Job, number: int) -> str | None:
     if not job.borrows and (is_over or not size.fits_margin(wanted)):
         return f"too little is left of the margin of server {number}"
     return f"server {number} has no seat left" if len(seated) >= len(SEATS) else None
+
+
+def exposed_in_its_reservation(state: State, number: int) -> str | None:
+    """A CPU job that a training there could end, though the server is reserved for it."""
+    for job in (state.jobs[task.job] for task in state.servers[number].tasks if task.seat):
+        if job.spec.reservation and job.borrows and calendar.own(state, job.request):
+            return job.id
+    return None
 
 
 def free_seat(state: State, server: Server) -> int:

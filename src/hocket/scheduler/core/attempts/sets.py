@@ -44,7 +44,8 @@ def settle(state: State) -> None:
                 if other.starts_with and (other.is_finished or other.cancelled):
                     _after_an_end(state, other)
         own = [it for it in parts.unfinished(state, job) if it.starts_with and _goes_on(it)]
-        own = [_in_step_with_its_script(state, it) for it in own]
+        is_leaving = not all(map(_goes_on, parts.unfinished(state, job)))
+        own = [_awaiting(state, _in_step_with_its_script(state, it), is_leaving) for it in own]
         for each in own:  # this look serves them all
             changed.pop(each.id, None)
         if own := [it for it in own if not parts.awaits_its_script(state, it)]:
@@ -75,6 +76,13 @@ def _in_step_with_its_script(state: State, job: Job) -> Job:
         else:
             holds.hold(state, job, None)
     return state.jobs[job.id]
+
+
+def _awaiting(state: State, job: Job, awaits_a_part: bool) -> Job:
+    """None begins again beside a part that is leaving, so none is placed until that has gone."""
+    if job.is_placed or job.backoff.awaits_a_part == awaits_a_part:
+        return job
+    return state.put_job(replace(job.with_backoff(awaits_a_part=awaits_a_part), standing=None))
 
 
 def _goes_on(job: Job) -> bool:

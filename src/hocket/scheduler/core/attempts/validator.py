@@ -54,6 +54,7 @@ _STOP_REASONS: dict[StopReason, str] = {
     "priority": "{other} has a higher priority",
     "emptying": "it fits on another server, which leaves a whole one for the waiting jobs",
     "growth": "it can now have more of the servers that it asked for",
+    "reservation": "{other} needs its cores or memory, on a server that is reserved for that job",
 }
 
 
@@ -159,6 +160,8 @@ def _lack_of_room(state: State, job: Job, number: int, slots: set[int]) -> str |
             return f"job {task.job} holds those slots on server {number}"
     if other := loans.claimant(state, number, slots):
         return f"job {other} claims those slots on server {number}"
+    if job.spec.borrow and (other := cpu_jobs.exposed_in_its_reservation(state, number)):
+        return f"it could end job {other}, for which server {number} is reserved"
     return None if slots else cpu_jobs.objection(state, job, number)
 
 

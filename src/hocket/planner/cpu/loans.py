@@ -1,0 +1,68 @@
+"""A reservation's CPU jobs go before the borrowers of its servers, as its trainings do.
+
+No borrower starts on a server where it could end such a job. One that waits, and would have room
+but for borrowers, has them evicted, and its servers are not lent again meanwhile.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+
+from hocket.model.calendar import Reservation
+from hocket.planner.cpu.holder import Holder
+
+Count = Callable[[Iterable[Holder], int], None]  # takes their room, or with -1 gives it back
+Find = Callable[[], set[int]]  # the servers on which the waiting job would start, if any
+
+
+class Loans:
+    """Of one pool, with the cluster's numbers for its servers."""
+
+    def __init__(self) -> None:
+        self.borrowers: dict[Holder, None] = {}
+        self.has_news = False  # since `unlent` was last asked
+        self._exposed: dict[Holder, None] = {}  # CPU jobs that name a reservation, and may be ended
+        self._awaited: dict[str, set[int]] = {}  # by waiting job
+
+    def add(self, holder: Holder) -> None:
+        request = holder.request
+        if request.borrow:
+            self.borrowers[holder] = None
+        elif request.reservation and request.may_run_again:
+            self._exposed[holder], self.has_news = None, True
+
+    def remove(self, holder: Holder) -> None:
+        self.has_news |= holder in self._exposed
+        self._exposed.pop(holder, None)
+        self.borrowers.pop(holder, None)
+
+    def forget(self, name: str) -> None:
+        self.has_news |= self._awaited.pop(name, None) is not None
+
+    def unlent(self, calendar: Sequence[Reservation]) -> set[int]:
+        self.has_news = False
+        own = (it for it in self._exposed if any(each.is_meant_by(it.request) for each in calendar))
+        return set[int]().union(*(it.placement.servers for it in own), *self._awaited.values())
+
+    def take_back(self, name: str, there: list[Holder], count: Count, find: Find) -> list[Holder]:
+        """Of these borrowers, those that must be told to leave for a waiting job."""
+        self.forget(name)
+        leaving, staying = ([it for it in there if it.is_leaving == so] for so in (True, False))
+        count(leaving, -1)
+        going = [] if find() else _fewest(staying, count, find)
+        if servers := find():
+            self._awaited[name], self.has_news = servers, True
+        count([*leaving, *going], +1)
+        return going
+
+
+def _fewest(borrowers: list[Holder], count: Count, find: Find) -> list[Holder]:
+    """Leaves those that it returns uncounted. Those that have run longest are spared first."""
+    count(borrowers, -1)
+    servers, going = find(), list[Holder]()
+    near = [it for it in borrowers if not servers.isdisjoint(it.placement.servers)]
+    count((it for it in borrowers if servers.isdisjoint(it.placement.servers)), +1)
+    for borrower in sorted(near, key=lambda it: it.started_s):
+        count([borrower], +1)
+        if not find():
+            count([borrower], -1)
+            going.append(borrower)
+    return going
