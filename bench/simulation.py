@@ -3,6 +3,7 @@
 With `--stream`, each seed mixes a few features, or those of `--features`; the totals say how often
 each pair has met. `--fresh` begins at a random seed, and `--workers` bounds the processes.
 With `--commands`, random commands of every kind go to the bare state machine instead.
+With `--rest`, nothing comes or goes after a few jobs, and the log must come to rest.
 With `--pairs` or `--longest`, pairs of a job's fields or the longest values go through the API.
 With `--voids`, commands raise, on all replicas or only on some.
 With `--stops`, half of the jobs can save a checkpoint, and planners try to stop any job.
@@ -29,6 +30,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from bench.tiny import add_tiny
+from tests.scheduler.generated.at_rest import check_rest
 from tests.scheduler.generated.checks import check_commands
 from tests.scheduler.generated.longest import check_longest
 from tests.scheduler.generated.pairs import check_pairs
@@ -51,6 +53,7 @@ from tests.scheduler.simulation.world import (
 KINDS: dict[str, Callable[[int], Checks]] = {
     "stream": simulate_stream,
     "commands": check_commands,
+    "rest": check_rest,
     "pairs": check_pairs,
     "longest": check_longest,
     "voids": simulate_voids,

@@ -60,15 +60,15 @@ def _in_the_way(state):
 
 
 class GeneratedSite(Driver):
-    def __init__(self, seed, after_entry=lambda site: None, only=()):
+    def __init__(self, seed, after_entry=lambda site: None, only=(), cluster=None, policy=None):
         """With `only`, it sends no other kinds of command but those that a leader's watch does."""
         self._random, self._after_entry = Random(seed), after_entry
-        self.leads, self._policy = seed % 3 != 2, POLICIES[seed % len(POLICIES)]
+        self.leads, self._policy = seed % 3 != 2, policy or POLICIES[seed % len(POLICIES)]
         self._feed, self._briefed_for, self._decided = None, None, []
         self._watchdog, self._approaches = Watchdog(), Approaches()
         self.sweeps = 0  # of the watchdog, in a row and a second apart
         self.makers = Makers(self, self._random, [features()[it] for it in chosen_by(seed)], only)
-        super().__init__(CLUSTERS[seed % len(CLUSTERS)])
+        super().__init__(cluster or CLUSTERS[seed % len(CLUSTERS)])
 
     @property
     def date_s(self):
