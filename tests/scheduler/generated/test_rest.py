@@ -3,9 +3,7 @@
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
-from hocket.planner.stops.mover import Mover
 from tests.scheduler.generated.at_rest import check_rest
 
 
