@@ -26,7 +26,8 @@ UNUSUAL = {name: others for name, (_, *others) in (COMMON | RARE).items()}
 PAIRS = list(combinations(UNUSUAL, 2))
 NEEDS = {  # without which a field is refused
     "stoppable": {"checkpoint": "/saved"},
-    "checkpoint": {"workdir": "/home"},
+    "checkpoint": {"workdir": "/home", "stoppable": True},
+    "restart_if_hung": {"restarts": 1},
     "requeue_at_limit": {"checkpoint": "/saved", "stoppable": True, "time_limit_s": 600.0},
     "after_save": {"checkpoint": "/saved", "stoppable": True},
     "container": {"image": "/images/toy.sif", "container": ContainerOptions()},
