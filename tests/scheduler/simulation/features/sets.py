@@ -153,8 +153,11 @@ class Sets(Feature):
             self._cancelled.add((job.key, job.reason))
             self.checks.ends_with_its_set(job.id)
         orders = orders_for_its_set(job)
-        if job.set_end and attempt not in self._excused:
-            assert has_ended and not job.spec.part.fail_apart, "sets: a part failed for no reason"
+        may_fail = has_ended and not job.spec.part.fail_apart
+        assert may_fail or not job.set_end or attempt in self._excused, (
+            "sets: a part failed for no reason"
+        )
+        if job.set_end and may_fail:  # also one that was first stopped only to run again
             self.checks.ends_with_its_set(job.id)
         if not orders or attempt in self._excused:
             return
