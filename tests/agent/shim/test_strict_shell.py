@@ -49,8 +49,17 @@ FAILING = [
     "cat <(exec false)",
     "cat <(trap : EXIT; false)",
     "echo $(((1 + (2)) << 1))\nfalse && :; echo on",
+    "echo $(false)",
+    "true `cp missing kept`",
+    'export said="$(false | cat)"',
+    "copy() { false; echo on; }; for each in $(copy); do :; done",
+    "echo $(echo $(false && :))",
 ]
 SOUND = [
+    "echo $([ -e missing ] && echo off) $(false || echo on) $() $(yes | head -n 1)",
+    'if [ -z "$(false)" ]; then echo on; fi; said=$(false) || echo on; echo $(false) || :',
+    '[ "$(false)" ] && echo off; set +e; echo $(false); echo on >file; echo $(<file)',
+    "sleep 600 >/dev/null 2>&1 & sleep 0.1; kill $(jobs -p); echo on",
     "false || echo on",
     "false && echo off || echo on",
     "false | cat || echo on",
@@ -112,12 +121,10 @@ def test_one_that_is_handled_does_not_and_other_text_keeps_its_meaning(tmp_path,
     assert run(text, tmp_path) == (False, in_bash(text, tmp_path))
 
 
-@known_bug("`$!` is the job's parent, which passes on only TERM")
 def test_a_job_can_be_killed_outright(tmp_path):
-    text = "(: >begun; sleep 1; echo on) & until [ -e begun ]; do :; done; kill -9 $!"
-    ended = subprocess.run(strictly(text), cwd=tmp_path, capture_output=True, check=True)
-    with the_bug():
-        assert b"on" not in ended.stderr.split()
+    is_tied = "[ $(wc -w </proc/$!/task/$!/children) = 2 ]"
+    text = f"sleep 3600 & until {is_tied}; do :; done; kill -9 $!"
+    assert not run(text, tmp_path)[0]
 
 
 @known_bug("its error looks like any other")

@@ -1,18 +1,21 @@
 """Rewrites a shell command so that it fails if any of its parts does, unless it handles that.
 
-`set -e` alone passes over a failure in three places:
+`set -e` alone passes over a failure in four places:
 
-    where                 so
-    early in a pipe       `pipefail` is set; a writer that only lost its reader is excused
-    before `&&`           the list is cut there, unless an `||` follows or the command is a test
-    behind `&`, in `>()`  the job reports its start and its code on the standard output
+    where                   so
+    early in a pipe         `pipefail` is set; a writer that only lost its reader is excused
+    before `&&`             the list is cut there, unless an `||` follows or the command is a test
+    behind `&`, in `>()`    the job reports its start and its code on the standard output
+    in an argument's `$()`  bash's trap on ERR reports it likewise
 
+A job's `$!` is a parent that awaits it. That passes TERM on, and under bash its death too.
 The command's own output goes to the standard error. Text is only inserted, between commands.
 """
 
 import re
 
 _MOST_REREAD_LETTERS = 32_768
+_OUTERMOST = 1 << 30
 _BEGAN, _ENDED = "hocket-began", "hocket-ended"
 _SHELL = 'command -v bash >/dev/null && exec bash --posix "$@"; exec /bin/sh "$@"'
 _FUNCTIONS = """exec {number}>&1 >&2
@@ -20,10 +23,17 @@ _hocket_began() {{ echo {began} >&{number}; }}
 _hocket_ended() {{ echo {ended} $? >&{number}; }}
 _hocket_excuse() {{ [ $? != 141 ] || exit 0; }}
 _hocket_excused() {{ echo {ended} $(($? == 141 ? 0 : $?)) >&{number}; }}
-_hocket_pass_on() {{ kill $! || :; _hocket_ended; exit 143; }}
+_hocket_erred() {{ set -- $?; [[ $1 == 141 || $- != *e* ]] || echo {began} {ended} $1 >&{number}; }}
+_hocket_judge() {{ [ -z "${{BASH_VERSION-}}" ] || {{ set -E; trap _hocket_erred ERR; }}; }}
+_hocket_pass_on() {{ kill $_hocket_job || :; _hocket_ended; exit 143; }}
+_hocket_follow() {{ read -r _ || {{ kill -9 $_hocket_job || :; _hocket_ended; }}; }}
+_hocket_tie() {{
+    set +o posix; eval 'exec {{_hocket_life}}> >(_hocket_follow)'; trap "echo >&$_hocket_life" EXIT
+}}
 _hocket_await() {{
+    _hocket_job=$!; [ -z "${{BASH_VERSION-}}" ] || _hocket_tie
     trap _hocket_pass_on TERM; [ -z "$_hocket_killed" ] || _hocket_pass_on
-    wait $! && _hocket_ended || {{ set -- $?; echo {ended} $1 >&{number}; exit $1; }}
+    wait $_hocket_job && _hocket_ended || {{ set -- $?; echo {ended} $1 >&{number}; exit $1; }}
 }}""".replace("{{\n", "{{").replace("\n", "; ")  # on one line, so that errors name the right one
 _BEFORE_A_JOB = "_hocket_began; { _hocket_killed=; trap _hocket_killed=so TERM; "
 
@@ -37,6 +47,7 @@ _PATTERNS, _NEGATION = re.compile(r"[?*+@!]\("), re.compile(r"!(?=\()")
 _ELEMENT = re.compile(r"\w+\[(?=[^]\n]*\]\+?=)")
 _START_OF_TEST, _END_OF_TEST = re.compile(r"\[\[(?=[\s(])"), re.compile(r"(?<=[\s)])\]\]|\Z")
 _CLOSERS = {"{": "}", "if": "fi", "case": "esac", "while": "done", "until": "done"}
+_READS_A_FILE = re.compile(r"\s*<")
 _NEXT_CASE = ";;", ";&", ";;&"
 _PREFIX = re.compile(r"![\s(]|time\s+(?![\s-])")  # with an option, `time` is a program
 _TEST = re.compile(r"(!|\[\[?|test)\s|\(\(")
@@ -222,13 +233,20 @@ class _Reader:
         elif self._skip_arithmetic("$(("):
             pass
         elif self._take("$("):
+            self._judge_substitution()
             self.read_lists(")")
         elif found := _BACKQUOTED.match(self._text, self._at):
             text, self._text, self._at = self._text, self._text[: found.end() - 1], self._at + 1
+            self._judge_substitution()
             self.read_lists("")
             self._text, self._at = text, found.end()
         elif is_quoted or not self._pass(_QUOTED):
             self._pass(_PLAIN)
+
+    def _judge_substitution(self) -> None:
+        """It is outside all else at that place. `$(<file)` is no command."""
+        if not _READS_A_FILE.match(self._text, self._at):
+            self.insertions.append((self._at, -_OUTERMOST, "_hocket_judge; "))
 
     def _take(self, letters: str) -> bool:
         is_there = self._text.startswith(letters, self._at)
