@@ -1,9 +1,10 @@
-"""What a submitter should know about the traps in a job's text. It is a guess, so it only warns."""
+"""What a submitter should know about the traps in a job's text. It is a guess, and ends no job."""
 
 import re
 from pathlib import PurePosixPath
 
 from hocket.model import patterns
+from hocket.model.errors import HocketError
 from hocket.model.spec import JobSpec
 
 _TRAP = patterns.lazy(
@@ -12,11 +13,36 @@ _TRAP = patterns.lazy(
 _NOT_RUN = patterns.lazy(r"\(\s*trap\s")  # in a subshell
 _FOR_SUCCESS = patterns.lazy(r'\$\?"? +(==?|-eq) +"?0')
 _OTHER_SHELL = patterns.lazy(r"(#!\s*)?(\S*/)?(env\s+)?(da|z|k)?sh\s")
+_ON_EXIT = patterns.lazy(r"^(?:[^#\n]*[;&|({\s])?trap\s+(?!''|\"\"|-)(.*)\b(EXIT|0)\b", re.M)
+_REMOVAL = patterns.lazy(r"\s*rm\s([^;&|]*)")
+_RUNS_FIRST = "If its script ends by itself, its trap on EXIT runs before --after-save."
+
+
+def refuse_a_tidying_trap(spec: JobSpec) -> None:
+    """One that begins by removing what `--after-save` needs would lose the finished model."""
+    needed = _words(spec.after_save or "")
+    for trap in _ON_EXIT.finditer(spec.code if needed else ""):
+        removal = _REMOVAL.match(trap[1].lstrip("'\""))
+        for path in _words(removal[1]) if removal else ():
+            if any(f"{it}/".startswith(f"{path.removesuffix('/*')}/") for it in needed):
+                raise HocketError(
+                    f"when the script ends, its trap on EXIT would remove {path} before "
+                    "--after-save has run; take that out of the trap"
+                )
+
+
+def _words(text: str) -> list[str]:
+    """Without options, quotes, braces, and the slash that ends a path."""
+    words = re.split(r"[\s;&|()<>]+", re.sub(r"['\"{}]", "", text))
+    return [it.rstrip("/") for it in words if it.rstrip("/") and not it.startswith("-")]
 
 
 def trap_notice(spec: JobSpec) -> str:
     """Empty if there is nothing to say."""
-    if spec.after_save or not _TRAP.search(spec.code):
+    if spec.after_save:
+        has_trap = spec.after_save.strip() != ":" and _ON_EXIT.search(spec.code)
+        return _RUNS_FIRST if has_trap else ""
+    if not _TRAP.search(spec.code):
         return ""
     is_for_script = spec.batch and spec.batch.notice and spec.batch.notice.to_script
     if spec.trainer == PurePosixPath(spec.command[0]).name or (spec.stoppable and is_for_script):

@@ -11,7 +11,7 @@ from hocket.client.errors import naming_the_key, submitted
 from hocket.model.api import JobQuery, JobSummary
 from hocket.model.errors import HocketError
 from hocket.model.spec import to_spec
-from hocket.model.trap_notice import trap_notice
+from hocket.model.trap_notice import refuse_a_tidying_trap, trap_notice
 from hocket.slurm.batch import set_fields, tell_if_no_gpu
 from hocket.slurm.commands import SBATCH
 from hocket.slurm.options import Options
@@ -47,6 +47,7 @@ def sbatch(arguments: Sequence[str]) -> int:
         with one_deadline(), naming_the_key():
             pools = client.pools()
             specs = list(map(to_spec, set_fields(script, command, every, pools, tell)))
+            refuse_a_tidying_trap(specs[0])
             spec, answer = specs[0], client.submit_set(specs)
         with submitted(job := answer.job):
             tell_if_no_gpu(sum(it.accelerators for it in specs), options, pools, tell)
