@@ -66,6 +66,7 @@ class _Said(NamedTuple):
     stranded: bool = False
     ends_s: float = 0.0
     kept_s: float = 0.0
+    last_save: str = ""
 
 
 class Stops:
@@ -85,6 +86,7 @@ class Stops:
         self._timer, self._is_saving = SaveTimer(), False
         self._pace = Pace()
         self._kept_s = 0.0  # the work until then is in a checkpoint
+        self._last_save = ""  # or "open", "failed" or "whole"; only a whole one is copied
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
         self._signal = WarningSignal()
@@ -107,6 +109,7 @@ class Stops:
             began_s = time.monotonic()
             with self.saving():
                 has_failed = self._has_any_failed(_failure_of(save))  # so each measures the slowest
+                self._last_save = "failed" if has_failed else "whole"
             if not has_failed and self.asked_during_save(began_s):
                 self.park()
 
@@ -134,7 +137,7 @@ class Stops:
         Among jobs that borrow, one that has just saved is evicted first.
         """
         self._timer.restart()
-        self._kept_s = time.monotonic()
+        self._kept_s, self._last_save = time.monotonic(), "whole"
         self._say(*self._said[:3])
 
     def note_steps_left(self, steps: float) -> None:
@@ -155,13 +158,15 @@ class Stops:
     @contextmanager
     def saving(self) -> Iterator[None]:
         """Times a save after which training goes on, and keeps it from being taken for a hang."""
-        began_s, self._is_saving = time.monotonic(), True
+        began_s, self._is_saving, self._last_save = time.monotonic(), True, "open"
         self._say(*self._said[:3])
         try:
             yield
             self._timer.note_stall(time.monotonic() - began_s)
-            self._kept_s = began_s
+            if self._last_save != "failed":
+                self._kept_s, self._last_save = began_s, "whole"
         finally:
+            self._last_save = "whole" if self._last_save == "whole" else "failed"
             self._is_saving = False
             self._say(*self._said[:3])
             self._timer.restart()
@@ -192,6 +197,8 @@ class Stops:
         self._is_forced = bool(self._any_of(force))
         due_s, now_s = shim.due_s if shim and shim.ask else 0.0, time.monotonic()
         self._again_by_s = now_s + (due_s - now_s) * SHARE_FOR_A_TRY if due_s else math.inf
+        self._last_save = "open"
+        self._say(*self._said[:3])
         return Ask(self._is_forced, due_s), False
 
     def park(self, failure: str = "") -> None:
@@ -221,6 +228,7 @@ class Stops:
         if may_try_again and save_again:
             self.park(_failure_of(save_again))
             return
+        self._last_save = "failed" if has_failed else "whole"
         if not has_failed:
             self._stay_while_any_is_asked(shim)
             self._seen_ask = 0
@@ -280,7 +288,9 @@ class Stops:
     def _say(self, state: str, ask: int = 0, error: str = "", stranded: bool = False) -> None:
         of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
         news = _Said(state, ask, error, self._objection, *of_saves, bool(self._archives), stranded)
-        news = news._replace(ends_s=self._pace.ends_s, kept_s=self._kept_s)
+        news = news._replace(
+            ends_s=self._pace.ends_s, kept_s=self._kept_s, last_save=self._last_save
+        )
         if self._shim and not self._is_closed and news != self._said:
             self._said = news
             self._shim.send(**news._asdict())

@@ -1,8 +1,12 @@
 """`--after-save` runs after the save at every end, in place of traps, and is judged."""
 
+import gzip
+import sys
+
 import pytest
 
-from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, train
+from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, python, train
+from tests.agent.shim.test_whole_saves import ARCHIVES, LOOP
 from tests.agent.shim.test_wrappers import in_each_way
 from tests.waiting import eventually
 
@@ -33,9 +37,8 @@ def test_and_in_a_job_that_is_not_stoppable(start):
     ("code", "after_save", "ends_with"), [(0, ":", 0), (0, "false", 1), (7, ":", 7)]
 )
 def test_and_when_the_job_ends_by_itself(start, code, after_save, ends_with):
-    job = start(
-        f"mkdir saves; exit {code}", trainers=0, after_save=f"{COPY}; echo done; {after_save}"
-    )
+    script = f"mkdir saves; touch finish; PARKS=1 {TRAIN}; exit {code}"
+    job = start(script, trainers=0, after_save=f"{COPY}; echo done; {after_save}")
     assert (job.end().code, job.has("kept"), job.log) == (ends_with, True, "done\n")
 
 
@@ -122,3 +125,100 @@ def test_without_it_a_job_with_a_trap_is_told_in_advance(start, traps, signal, d
     eventually(lambda: job.status.objection == told)
     assert job.propose() == told
     job.finish()
+
+
+WAITS = """
+import os, time
+open("ready", "w")
+while not os.path.exists("finish"):
+    time.sleep(0.01)
+"""
+LEAVES_ON_TERM = """
+import signal, sys, time
+signal.signal(signal.SIGTERM, lambda *_: sys.exit({}))
+open("ready", "w"), time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+@pytest.mark.parametrize("fetch", ["touch ready; sleep 600", python(LEAVES_ON_TERM.format(143))])
+def test_it_copies_nothing_before_a_trainer_has_begun(start, stoppable, fetch):
+    job = start(f"mkdir saves; {fetch}; {TRAIN}", after_save=COPY, stoppable=stoppable)
+    assert "no trainer had begun" in job.cancel().fault and not job.has("kept")
+
+
+def test_a_trainer_with_no_handler_counts_once_it_is_named(start, tmp_path):
+    (tmp_path / "plain.py").write_text(WAITS)
+    script = f"mkdir saves; {sys.executable} plain.py; publish"
+    job = start(script, after_save=COPY, stoppable=False, trainer="plain.py")
+    assert not job.cancel().fault and job.has("kept")
+
+
+@pytest.mark.parametrize("in_its_save", ["time.sleep(600)", FULL_DISK])
+def test_nor_a_save_that_was_killed_or_failed_in_a_job_that_is_not_stoppable(start, in_its_save):
+    script = f"mkdir saves; {train(in_its_save)}"
+    job = start(script, after_save=COPY, stoppable=False, trainer="train.py", grace_s=2)
+    assert "a save had failed" in job.cancel().fault and not job.has("kept")
+
+
+def test_a_trainer_that_is_stuck_between_saves_leaves_time_to_copy_the_last(start):
+    stuck = LOOP.replace('open("ready", "w")', 'stops.note_saved(), open("ready", "w"), input()')
+    script = f"mkdir saves; mkfifo never; {python(stuck)} 0<>never"
+    end = (job := start(script, after_save=COPY, save_limit_s=6)).force()
+    assert end.save == "too_late" and job.has("kept")
+
+
+def test_a_copy_of_an_old_checkpoint_is_no_evidence(start, tmp_path):
+    (tmp_path / "saves").mkdir()
+    (tmp_path / "saves/weights").touch()
+    job = start(python(LEAVES_ON_TERM.format(0)), after_save=COPY, checkpoint="kept")
+    end = job.stop()
+    assert end.may_be_partial and "wrote nothing" in end.fault and job.has("kept/weights")
+
+
+@pytest.mark.parametrize(
+    "copy",
+    ['cp -r "$FROM"/. kept', "mkdir kept; cp ${FROM}/w* kept", "(cd $FROM; cp -r . ../kept)"],
+)
+def test_but_a_new_file_under_a_path_that_it_names_is(start, copy):
+    end = start(f"export FROM=saves; {TRAIN}", after_save=copy, checkpoint="kept").stop()
+    assert (end.checkpoint_changed, end.may_be_partial, end.fault) == (True, False, "")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [python(ARCHIVES + LOOP), python(f"print(end='row', flush=True){LOOP}") + " | gzip >a.gz"],
+    ids=["library", "filter"],
+)
+def test_archives_are_closed_before_the_last_copy(start, tmp_path, script):
+    assert start(script, after_save="cp a.gz kept").saves()
+    assert gzip.decompress((tmp_path / "kept").read_bytes()) == b"row"
+
+
+@pytest.mark.parametrize("parks", [True])
+def test_its_failure_declines_a_stop_beside_a_service_too(start):
+    service = python(LEAVES_ON_TERM.format(0))
+    job = start(f"{service} & {TRAIN}; publish", trainers=2, after_save="test -e finish")
+    assert job.propose() == "--after-save exited with 1"
+    job.finish()
+
+
+def test_it_has_the_variables_of_a_command_that_is_no_trainer(start, tmp_path):
+    job = start(f"export TO=kept; {python(WAITS)}; publish", after_save="touch $TO")
+    assert "none of its processes" in job.propose()
+    job.finish()
+    assert job.has("kept")
+
+
+@pytest.mark.parametrize("parks", [True])
+def test_and_never_those_of_a_later_rank(start, tmp_path):
+    script = f"RANK=1 LOCAL_RANK=1 {TRAIN}; publish"
+    job = start(script, after_save="echo $RANK >seen")
+    eventually(lambda: job.status.objection == "")
+    job.finish()
+    assert (tmp_path / "seen").read_text() == "0\n"
+
+
+def test_a_job_that_has_finished_has_its_save_limit_past_its_time_limit(start):
+    job = start("true", 0, after_save="sleep 5; touch kept", time_limit_s=3, grace_s=0)
+    assert job.end().is_success and job.has("kept")

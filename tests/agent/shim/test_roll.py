@@ -67,7 +67,7 @@ def test_news_finds_its_way_around_servers_that_are_silent_or_gone():
 
 
 def test_a_roll_survives_its_journey_and_names_no_stranger():
-    roll = Roll(1 << 16_383, 5, 2, 7, True)
+    roll = Roll(1 << 16_383, 5, 2, 7, True, copiers=7, judged=3, copied=1, is_torn=True)
     assert Roll.from_json(json.loads(json.dumps(roll.to_json())), 16_384) == roll
     with pytest.raises(ValueError, match="out of bounds"):
         Roll.from_json(roll.to_json(), 4)

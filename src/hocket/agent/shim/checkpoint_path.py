@@ -37,6 +37,18 @@ _SYNC = """PATH=/usr/bin:/bin; export LC_ALL=C
   sync -f "$0" || sync -f "$(dirname -- "$0")"
 } 2>&1 | grep -E '^sync: .*: (Input/output error|No space left on device|Disk quota exceeded)$'
 """
+# Each line of $0 is a word to expand. A time after now is by another clock, and proves nothing.
+_SEARCH = """exec >/dev/null 2>&1; IFS=
+printf '%s\\n' "$0" | while read -r _word; do (
+    eval "for _path in $_word; do
+        case \\$_path in '' | -* | . | ./ | .. | / | /. | /dev/* | /proc/*) continue;; esac
+        find -L \\"\\$_path\\" -type f \\"\\$@\\" \\
+            -newerct @{since} ! -newerct '1 second' -print -quit
+    done"
+) done | grep -q .
+"""
+_BETWEEN_WORDS = re.compile(r"[\s;&|()<>=`]+")
+_TICK_S = 0.01  # by which the times of files lag
 _ANSWER = re.compile(r"^(?:newest|now): ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
 
 
@@ -46,6 +58,10 @@ class CheckpointPath:
         self._job = job
         self._began_s = time.monotonic()
         self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S))
+
+    @property
+    def began_s(self) -> float:
+        return self._began_s
 
     def count_from(self, began_s: float) -> None:
         """For a save that was under way when the stop came, and after which nothing was trained."""
@@ -74,7 +90,21 @@ class CheckpointPath:
         job = self._job
         if not (path := job["checkpoint"]):
             return ""
-        outputs = {file["path"] for files in job["output_files"].values() for file in files}
-        logs = [word for name in LOG_NAMES for word in ("!", "-name", name)]
-        logs += [word for output in sorted(outputs) for word in ("!", "-path", output)]
-        return ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *logs], limit_s)
+        return ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *_no_logs(job)], limit_s)
+
+
+def search_named_paths(job: Orders, since_s: float) -> list[str]:
+    """A command that succeeds if a path which `--after-save` names has a file from after that date.
+
+    It is for where that runs. It expands variables and patterns, and runs no part of that command.
+    """
+    words = _BETWEEN_WORDS.split(re.sub(r"['\"\\]", "", job["after_save"]))
+    script = _SEARCH.replace("{since}", f"{since_s - _TICK_S:.6f}")
+    return ["/bin/sh", "-c", script, "\n".join(dict.fromkeys(words)), *_no_logs(job)]
+
+
+def _no_logs(job: Orders) -> list[str]:
+    """As tests of `find`."""
+    outputs = {file["path"] for files in job["output_files"].values() for file in files}
+    tests = [word for name in LOG_NAMES for word in ("!", "-name", name)]
+    return tests + [word for output in sorted(outputs) for word in ("!", "-path", output)]

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from hocket.agent.shim.orders import Json
 
 _STRIDE = 4
+_FLAGS = "must_save", "was_asked", "is_torn", "has_written", "has_finished"
 
 
 class Roll(NamedTuple):
@@ -20,6 +21,13 @@ class Roll(NamedTuple):
     ended_by: int | None = None  # a server that ends the job, for a cause of its own
     must_save: bool = False  # the job is at its time limit, or its stop has been agreed
     was_asked: bool = False  # a stop was still proposed as the job ended for another cause
+    # The rest is for `after_save`.
+    copiers: int = 0  # that are ending, and will tell of their saves
+    judged: int = 0  # that have done so
+    copied: int = 0  # that are through with their last copy
+    is_torn: bool = False  # a save has failed somewhere, or was cut short
+    has_written: bool = False  # a trainer was seen to write, before any copy began
+    has_finished: bool = False  # the script has ended well, by its own will
 
     def merged(self, other: "Roll") -> "Roll":
         return Roll(
@@ -29,12 +37,19 @@ class Roll(NamedTuple):
             other.ended_by if self.ended_by is None else self.ended_by,
             self.must_save or other.must_save,
             self.was_asked or other.was_asked,
+            self.copiers | other.copiers,
+            self.judged | other.judged,
+            self.copied | other.copied,
+            self.is_torn or other.is_torn,
+            self.has_written or other.has_written,
+            self.has_finished or other.has_finished,
         )
 
     def to_json(self) -> Json:
         sets = [f"{ranks:x}" for ranks in (self.there, self.held, self.gone)]
-        flags = {"must_save": self.must_save, "was_asked": self.was_asked}
-        return {"sets": sets, "ended_by": self.ended_by, **flags}
+        copies = [f"{ranks:x}" for ranks in (self.copiers, self.judged, self.copied)]
+        flags = {name: getattr(self, name) for name in _FLAGS}
+        return {"sets": sets, "copies": copies, "ended_by": self.ended_by, **flags}
 
     @classmethod
     def from_json(cls, body: Json, servers: int) -> "Roll":
@@ -42,8 +57,11 @@ class Roll(NamedTuple):
         ended_by = None if body["ended_by"] is None else int(body["ended_by"])
         if ended_by is not None and not 0 <= ended_by < servers:
             raise ValueError("the node rank is out of bounds")
+        copies = body.get("copies", "000")  # a shim of release 0.5 has none
+        copiers, judged, copied = (int(ranks, 16) & everyone(servers) for ranks in copies)
+        flags: Json = {name: bool(body.get(name)) for name in _FLAGS}
         return cls(
-            there, held, gone, ended_by, bool(body["must_save"]), bool(body.get("was_asked"))
+            there, held, gone, ended_by, copiers=copiers, judged=judged, copied=copied, **flags
         )
 
     def neighbours(self, own: int, servers: int) -> set[int]:

@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from hocket.agent.shim.batch_folder import DEPUTY_OPTION, asks_for_requeue, count_a_step
 from hocket.agent.shim.container import StepContainers
+from hocket.agent.shim.exports import Exports
 from hocket.agent.shim.job_clock import JobClock
 from hocket.agent.shim.job_signals import EVERY_STEP, JobSignals, listed
 from hocket.agent.shim.launch_table import contact_s
@@ -92,6 +93,7 @@ class Steps:
         self.containers = StepContainers(orders)
         self.have_saved = False  # then the codes of the wrappers that the shim kills are hidden
         self.trainers_step: Step | None = None  # for `--after-save`, so its container stays
+        self.exports, self.has_run_a_step = Exports(orders), False
         self._has_seen_a_trainer = False  # until then, that is the latest with a container
         self._orders, self._server = orders, cache(partial(ClientsServer, orders))
         self._steps: dict[str, Step] = {}
@@ -392,6 +394,9 @@ class Steps:
             if len(step.processes) < len(processes):
                 self._end(name, why)
                 raise Refusal("unknown" if step.processes else "conflict", why)
+            if step.processes and not _is_a_visitor(step):
+                self.exports.note_step(spec.get("env", {}) | processes[0])
+                self.has_run_a_step = True
             may_train = step.container and not (_is_a_visitor(step) or self._has_seen_a_trainer)
             if may_train and self._orders["after_save"]:
                 self.trainers_step = step

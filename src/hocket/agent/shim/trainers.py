@@ -15,6 +15,7 @@ JSON. A line is the sender's whole state, and nothing is acknowledged.
               "stranded": true                              it lost a peer, and cannot train on
               "ends_s": ...                                 when it expects to end, if it knows
               "kept_s": ...                                 its work until then is in a checkpoint
+              "last_save": ...                              "open", "failed", "whole", or ""
     shim      {"ask": N, "force": ..., "left_s": ...}       save and park; with 0, train on
               "save_limit_s": ...                           what any save may take
               "is_final": true                              it is about to be killed
@@ -47,6 +48,7 @@ from hocket.agent.timeouts import (
 TRAINERS_VARIABLE = "HOCKET_STOPS"
 MOST_TRAINERS = 256
 MOST_LINE_BYTES = 1 << 16
+_LAST_SAVES = "open", "failed", "whole", ""
 _CREDENTIALS = struct.Struct("3i")  # a process id, and its account and group
 
 
@@ -62,6 +64,7 @@ class Registration(NamedTuple):
     is_stranded: bool = False
     ends_s: float = 0.0  # likewise
     kept_s: float = 0.0  # likewise
+    last_save: str | None = None  # the library of release 0.5 does not say
 
 
 @dataclass
@@ -81,6 +84,7 @@ class Trainers:
         self._ask = self._last_ask = 0
         self._is_forcing, self._asked_s = False, 0.0
         self._trainers: dict[socket.socket, _Trainer] = {}
+        self._of_departed = set[str]()  # their last saves, until another trainer comes
         self._lock, self._selector = threading.Lock(), selectors.EpollSelector()
         self._listener, self._is_closed = socket.socket(socket.AF_UNIX), False
 
@@ -116,6 +120,19 @@ class Trainers:
             known = [(each.said, each.said_s) for each in self._trainers.values() if each.said]
         is_saving = any(said.is_saving and said_s > since_s for said, said_s in known)
         return is_saving, max((said.stall_s for said, _ in known), default=0.0)
+
+    def last_saves(self) -> set[str]:
+        """How each trainer's stands, also if it has gone. Empty if none has ever registered."""
+        said = self.registered().values()
+        with self._lock:
+            return self._of_departed | set(map(self._last_save_of, said))
+
+    def _last_save_of(self, said: Registration) -> str:
+        if said.last_save is not None:
+            return said.last_save
+        if said.state == "failed":
+            return "failed"
+        return "open" if said.is_saving or (self._ask and said.state == "ready") else ""
 
     def ends_s(self) -> float:
         """When the last of them expects to end, by the monotonic clock. 0 until any has said."""
@@ -193,7 +210,8 @@ class Trainers:
                     self._admit(self._listener.accept()[0])
                 elif not self._read(key.data):
                     self._selector.unregister(key.data)
-                    del self._trainers[key.data]
+                    if said := self._trainers.pop(key.data).said:
+                        self._of_departed.add(self._last_save_of(said))
                     key.data.close()
 
     def _admit(self, connection: socket.socket) -> None:
@@ -218,6 +236,8 @@ class Trainers:
                     readable(str(said.get(name) or "")) for name in ("objection", "error")
                 )
                 is_saving, stall_s = bool(said.get("saving")), float(said.get("stall_s", 0))
+                if not trainer.said:
+                    self._of_departed.clear()
                 trainer.said = Registration(
                     str(said["state"]),
                     objection,
@@ -230,6 +250,7 @@ class Trainers:
                     bool(said.get("stranded")),
                     ends_s if (ends_s := float(said.get("ends_s", 0))) > 0 else 0.0,
                     kept_s if (kept_s := float(said.get("kept_s", 0))) > 0 else 0.0,
+                    last if (last := said.get("last_save")) in _LAST_SAVES else None,
                 )
                 trainer.said_s = time.monotonic()
             return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES

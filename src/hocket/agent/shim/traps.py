@@ -7,9 +7,13 @@ what follows may be for finished work.
 
 `END_AT_ONCE` goes with a fatal signal, for which bash abandons a `$(...)`. Bash then thinks that
 its trap on EXIT is under way, so it would neither run that at an `exit` nor keep the code.
+
+Under `--after-save` a batch script, or a task's, also gets a trap on EXIT, which adds its variables
+to the file for `exports`. A trap of its own replaces that.
 """
 
 import os
+import shlex
 import signal
 from collections.abc import Mapping
 from pathlib import Path
@@ -87,12 +91,23 @@ _START = r"""
 } 2>/dev/null && . "$_hocket_next"
 { : "$_hocket_last"; } 2>/dev/null  # $? is 0, and $_ tells a script whether it was sourced
 """
+_REPORTING = r"""
+    if [[ ${{SLURM_TASK_PID-}} == $$ && ! ${{BASH_EXECUTION_STRING+given}} ]]; then
+        _hocket_report() {{
+            local IFS=$'\n' _name _all=()
+            for _name in $(compgen -e); do _all+=("$_name=${{!_name-}}"); done
+            printf '%s\0' "${{_all[@]}}" '' >>{path}
+        }}
+        trap '{{ set +x; _hocket_report || :; }} 2>/dev/null' EXIT
+    fi
+"""
 
 
-def write_prelude(path: Path) -> None:
+def write_prelude(path: Path, exports: Path | None = None) -> None:
+    reporting = _REPORTING.format(path=shlex.quote(str(exports))) if exports else ""
     with path.open("x") as file:
         os.fchmod(file.fileno(), 0o444)
-        file.write(_FUNCTIONS + KEEPING_COMMANDS + _START)
+        file.write(_FUNCTIONS + KEEPING_COMMANDS + reporting + _START)
 
 
 def prelude_variables(variables: Mapping[str, str], prelude: str) -> dict[str, str]:

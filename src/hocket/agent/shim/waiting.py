@@ -2,7 +2,8 @@
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from hocket.agent.shim.children import Children
 from hocket.agent.shim.freezer import Freezer
@@ -16,7 +17,7 @@ class Waiting:
     def __init__(self, orders: Orders, children: Children, freezer: Freezer) -> None:
         self._unpaused_deadline_s = math.inf
         self.meanwhile: Callable[[], object] = lambda: None
-        self._has_only_grace = False
+        self._end_of_grace_s = math.inf  # which counts from the first order
         self._orders, self._children, self._freezer = orders, children, freezer
 
     @property
@@ -43,9 +44,30 @@ class Waiting:
     def heed_orders(self) -> None:
         """A cancellation, a shutdown or a borrower's eviction leaves the job only its grace."""
         harmless = set() if self._orders["is_lent"] else {SAVE}
-        if not self._has_only_grace and orders_so_far() - harmless:
-            self._has_only_grace = True
+        if self._end_of_grace_s == math.inf and orders_so_far() - harmless:
+            self._end_of_grace_s = _unpaused_s() + self._orders["grace_s"]
             self.end_within(self._orders["grace_s"])
+
+    @contextmanager
+    def aside(self, limit_s: float, meanwhile: Callable[[], object]) -> Iterator[None]:
+        """For work that has a limit of its own. It gives no borrower more than its one grace."""
+        self.heed_orders()
+        before_s, was_meanwhile = self._unpaused_deadline_s, self.meanwhile
+        most_s = self._end_of_grace_s if self._orders["is_lent"] else math.inf
+        self._unpaused_deadline_s, self.meanwhile = min(_unpaused_s() + limit_s, most_s), meanwhile
+        try:
+            yield
+        finally:
+            self._unpaused_deadline_s = min(before_s, self._end_of_grace_s)
+            self.meanwhile = was_meanwhile
+
+    @contextmanager
+    def uncounted(self) -> Iterator[None]:
+        """For the shim's own work before a warning, which on a busy server can outlast a grace."""
+        self.heed_orders()
+        began_s = _unpaused_s()
+        yield
+        self._unpaused_deadline_s += _unpaused_s() - began_s
 
     def until(self, is_so: Callable[[], object], limit_s: float = math.inf) -> bool:
         """False if the limit or the deadline comes first."""

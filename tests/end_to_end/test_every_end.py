@@ -1,0 +1,147 @@
+"""At no end, in no state of a save, does `--after-save` spoil a checkpoint or feign a save.
+
+The command is a plain `cp`, so only the choice of when to run it protects the checkpoint.
+"""
+
+import itertools
+import shutil
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.client import JobSpec
+from hocket.client.errors import Refused
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.slurm.batch import batch_job
+from tests.waiting import eventually
+
+WARNED = "stop", "eviction", "limit", "cancellation", "shutdown"
+STATES = "none began", "under way", "failed", "whole"
+CELLS = [
+    *itertools.product([*WARNED, "crash", "finish"], STATES, [1, 2], ["library"]),
+    *itertools.product(WARNED, STATES[1:], [1, 2], ["handler"]),
+]
+SCRIPT = f"""[ $HOCKET_ATTEMPT = 1 ] || exec sleep 600
+mkdir disk-$NODE_RANK; echo half >disk-$NODE_RANK/shard-$NODE_RANK
+if [ "$STATE" = "none began" ]; then
+    touch ready-$NODE_RANK
+    until [ -e finish ]; do [ ! -e crash ] || exit 1; sleep 0.05; done
+    cp shared/shard-$NODE_RANK disk-$NODE_RANK
+else
+    {sys.executable} train.py || [ -e finish ]
+fi"""
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    cluster = lab_cluster(1, 2, accelerators_per_server=1)
+    with Lab(cluster, tmp_path_factory.mktemp("lab") / "site", loopback=True, replicas=1) as lab:
+        yield lab
+
+
+@pytest.fixture
+def client(lab):
+    with lab.client() as client:
+        yield client
+
+
+def strike(lab, client, job, end, folder):
+    if end == "stop":
+        client.requeue(job)
+    elif end == "eviction":
+        client.submit(JobSpec(("true",), 2, process_per="server"))
+    elif end == "limit":
+        for limit_s in range(1, 600):
+            with suppress(Refused):  # it has passed
+                return client.update(job, time_limit_s=limit_s)
+    elif end == "cancellation":
+        client.cancel(job)
+    elif end == "shutdown":
+        agent = lab.agents[client.status(job).tasks[-1].server].process
+        next(shim for shim in agent.children() if shim.children()).terminate()
+    else:
+        (folder / end).touch()
+    return None
+
+
+def has_come_out(job):
+    is_declined = job.stops and job.stops[0].outcome == "declined"
+    return job.finished_s or job.attempt > 1 or job.state == "queued" or is_declined
+
+
+@pytest.mark.parametrize(("end", "state", "servers", "trainer"), CELLS)
+def test_a_whole_checkpoint_stays_and_saved_means_saved(
+    lab, client, tmp_path, end, state, servers, trainer
+):
+    for name in "shared", "words":
+        (tmp_path / name).mkdir()
+    for rank in range(servers):
+        (tmp_path / f"shared/shard-{rank}").write_text("step 0")
+    shutil.copy(Path(__file__).with_name("copied_trainer.py"), tmp_path / "train.py")
+    limit_s = 60.0 if state == "whole" or end == "finish" else 2.0
+    spec = JobSpec(
+        ("bash", "-c", SCRIPT),
+        servers,
+        process_per="server",
+        workdir=str(tmp_path),
+        env={"STATE": state, "RANKS": str(servers), "PARKS": "1" * (trainer == "library")},
+        stoppable=True,
+        borrow=end == "eviction",
+        trainer="train.py",
+        checkpoint="shared",
+        after_save="cp -r disk-$NODE_RANK/. shared",
+        save_limit_s=limit_s,
+        grace_s=limit_s,
+    )
+    job = client.submit(spec).job
+    try:
+        eventually(lambda: len([*tmp_path.glob("ready-*")]) == servers)
+        eventually(lambda: client.status(job).state == "running")
+        strike(lab, client, job, end, tmp_path)
+        eventually(lambda: has_come_out(client.status(job)))
+        shown = client.status(job)
+    finally:
+        with suppress(Refused):
+            client.cancel(job)
+        eventually(lambda: client.status(job).finished_s)
+
+    step = 0
+    if end == "finish" and state in ("failed", "whole"):
+        step = 3
+    elif state == "whole":
+        step = 1 if end == "crash" else 2
+    assert [it.read_text() for it in tmp_path.glob("shared/*")] == [f"step {step}"] * servers
+    is_saved = [stop.outcome for stop in shown.stops] == ["saved"]
+    assert is_saved == (state == "whole" and end in ("stop", "eviction")), shown.stops
+    assert (shown.state == "succeeded") == (end == "finish" and state != "under way"), shown.reason
+
+
+def run_script(client, folder, script, **options):
+    (folder / "job.sh").write_text(f"#!/bin/bash\n#SBATCH -N2 --gpus=2\n{script}")
+    spec = replace(batch_job(folder / "job.sh", client.pools()), workdir=str(folder), **options)
+    job = client.submit(spec).job
+    eventually(lambda: client.status(job).finished_s)
+    return client.status(job)
+
+
+@pytest.mark.parametrize("script", ["srun true", "srun sh -c ': >left; sleep 600' & sleep 2"])
+def test_every_server_of_a_finished_script_has_its_save_limit(client, tmp_path, script):
+    keep = "sleep $((3 * SLURM_NODEID)); touch kept-$SLURM_NODEID"
+    end = run_script(client, tmp_path, script, after_save=keep, grace_s=0.0)
+    assert (end.state, len([*tmp_path.glob("kept-*")])) == ("succeeded", 2), end.reason
+
+
+def test_no_server_copies_what_a_script_that_crashed_had_only_fetched(client, tmp_path):
+    end = run_script(client, tmp_path, "srun false", after_save="touch kept")
+    assert end.state == "failed" and "script exited" in end.reason
+    assert not (tmp_path / "kept").exists()
+
+
+def test_each_server_has_what_a_script_exported_however_briefly_it_ran(client, tmp_path):
+    script = "export TO=step; srun true; export TO='its end'; exit 0"
+    end = run_script(client, tmp_path, script, after_save='touch "$TO.$SLURM_NODEID.kept"')
+    assert end.state == "succeeded"
+    assert {it.stem for it in tmp_path.glob("*.kept")} == {"its end.0", "step.1"}
