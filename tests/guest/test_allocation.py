@@ -1,11 +1,13 @@
 """A guest keeps to what it was lent, and its folder to its owner."""
 
+import os
+import socket
+from contextlib import ExitStack
+
 import pytest
 from msgspec.structs import replace
 
 from hocket.agent.checks import nvidia
-from hocket.agent.executor.orders import agent_tags
-from hocket.agent.shim.tags import name_of
 from hocket.cli.main import run
 from hocket.client import Client
 from hocket.client.endpoint import Endpoint
@@ -70,14 +72,45 @@ def test_a_slice_of_a_gpu_is_refused():
         allocation.survey("n1", STEP | {"CUDA_VISIBLE_DEVICES": "MIG-7"})
 
 
+@pytest.mark.usefixtures("four_gpus")
+def test_a_task_that_has_only_some_of_its_steps_gpus_is_refused():
+    step = STEP | {"SLURM_GPUS_ON_NODE": "2"}
+    assert allocation.survey("n1", step | {"CUDA_VISIBLE_DEVICES": "0,1"}).accelerators == 2
+    with pytest.raises(HocketError, match=r"only 1 of its node's 2 GPUs.*--gpus-per-task=2"):
+        allocation.survey("n1", step | {"CUDA_VISIBLE_DEVICES": "1"})
+
+
+def test_it_takes_the_cores_of_all_its_nodes_tasks(monkeypatch):
+    taken = []
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr(os, "sched_setaffinity", lambda _, cores: taken.append(cores))
+    for kind in "", "mask_cpu:":
+        bound = {"SLURM_CPU_BIND_TYPE": kind, "SLURM_CPU_BIND_LIST": "0x003,0xA00"}
+        allocation.take_the_steps_cores(bound)
+    assert taken == [{0, 1, 9, 11}]
+
+
 @pytest.mark.parametrize(
-    ("address", "pattern", "switch"),
-    [("top.a.n1.site", "switch.switch.node", "a"), ("b.n1", "block.node", "b"), ("n1", "node", "")],
+    ("name", "address", "switch"),
+    [
+        ("n1.site", "top.a.n1.site", "top.a"),
+        ("n1", "switch.2.1.switch.1.2.n1", "switch.2.1.switch.1.2"),
+        ("n1", "b.n1", "b"),
+        ("n1", "n1", ""),
+    ],
 )
-def test_its_rack_cores_and_memory_are_slurms(four_gpus, address, pattern, switch):
-    topology = {"SLURM_TOPOLOGY_ADDR": address, "SLURM_TOPOLOGY_ADDR_PATTERN": pattern}
-    node = allocation.survey("n1", STEP | topology)
+def test_its_rack_cores_and_memory_are_slurms(four_gpus, name, address, switch):
+    node = allocation.survey(name, STEP | {"SLURM_TOPOLOGY_ADDR": address})
     assert (node.switch, node.cores, node.memory_gib) == (switch, 1, 2)
+
+
+def test_no_job_can_take_a_port_before_its_replica_does(node):
+    address = "127.0.0.1", node.replicas[-1].supervisor_port
+    with ExitStack() as stack:
+        allocation.hold_replicas_ports(node, stack)
+        with pytest.raises(OSError, match="in use"):
+            socket.create_server(address)
+    socket.create_server(address).close()
 
 
 def test_each_kind_of_node_has_a_pool(node):
@@ -169,11 +202,9 @@ def test_what_a_guest_cannot_do_is_refused(tmp_path, node, capfd, line):
 
 
 def test_a_guest_deletes_what_a_killed_one_left_and_nothing_of_a_live_one(tmp_path, monkeypatch):
-    monkeypatch.setattr(runtime, "SHARED_MEMORY", tmp_path)
-    (dead := tmp_path / "hocket-guest.dead").mkdir()
-    (dead / "keeper").touch()
-    runtime.note_agent(dead, data := tmp_path / "data")
-    (tmp_path / f"{name_of(agent_tags(data).start + 1)}.key").touch()
+    monkeypatch.setattr(runtime, "PARENT", tmp_path)
+    (tasks := tmp_path / f".hocket-{'d' * 16}" / "tasks").mkdir(parents=True)
+    (tasks / "a.key").touch()
     with runtime.runtime_folder() as first, runtime.runtime_folder() as second:
         assert {*tmp_path.iterdir()} == {first, second}
     assert not any(tmp_path.iterdir())

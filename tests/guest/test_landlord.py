@@ -2,7 +2,8 @@
 
 import pytest
 
-from hocket.guest.landlord import Step, has_ended, slurm_has_ended
+from hocket.guest import landlord
+from hocket.guest.landlord import Step, has_ended, slurm_has_ended, with_true_restarts
 from hocket.model.errors import HocketError
 
 OWN, ASKED = Step("here", "9", "0", 0), Step("here", "5", "1", 0)
@@ -32,6 +33,8 @@ def squeue(tmp_path, monkeypatch):
         ("5 CANCELLED 0 5", "", True),
         ("5 TIMEOUT 0 5", "", True),
         ("5 PENDING 1 5", "", True),
+        ("5 RESV_DEL_HOLD 1 5", "", True),
+        ("5 SUSPENDED 1 5", "", True),
         ("5 RUNNING 1 5", "9.0\n5.1", True),
         ("5 RUNNING 0 5", "9.0\n5.batch\n5.10", True),
         ("5 RUNNING 0 5", "9.0\n5.1", False),
@@ -66,6 +69,21 @@ def test_a_failed_or_partial_list_is_no_word(squeue, answer):
         slurm_has_ended(ASKED, OWN)
 
 
+@pytest.mark.parametrize(("inherited", "true"), [(1, 0), (0, 2), (1, 1)])
+def test_a_run_is_named_by_slurms_own_count(squeue, inherited, true):
+    squeue(f"9 RUNNING {true} 9")
+    name = OWN._replace(restarts=inherited).name
+    assert with_true_restarts(name) == OWN._replace(restarts=true).name
+
+
+@pytest.mark.parametrize("answer", [("9 COMPLETING 1 9",), ("",), (OWN_ROW, "", 1)])
+def test_a_run_takes_no_name_that_may_be_anothers(squeue, monkeypatch, answer):
+    monkeypatch.setattr(landlord, "ANSWER_S", 0)
+    squeue(*answer)
+    with pytest.raises(HocketError, match="which run"):
+        with_true_restarts(OWN.name)
+
+
 def test_one_cluster_has_no_word_on_another(squeue):
     squeue(OWN_ROW)
     with pytest.raises(HocketError, match="cluster there"):
@@ -88,6 +106,7 @@ def test_a_step_is_known_by_its_name(step):
 def test_any_command_can_be_the_landlord():
     command = ["sh", "-c", '[ "$0 $HOCKET_ALLOCATION" = "a me" ] && echo ended || echo running']
     assert has_ended(command, "a", "me")
+    assert has_ended(command, landlord.stay_name("a", 2), landlord.stay_name("me", 3))
     assert not has_ended(command, "b", "me")
 
 

@@ -3,28 +3,44 @@
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.guest import replicas, steward
 from hocket.guest.allocation import Allocation, survey
-from hocket.guest.records import Records
-from hocket.model.errors import HocketError
+from hocket.guest.records import Claim, Records
+from hocket.model import routes
 
 
-class BeganError(Exception):
-    pass
+def node_of(name, gib=64.0):
+    return replace(survey(name, {"CUDA_VISIBLE_DEVICES": ""}), memory_gib=gib)
 
 
-@pytest.mark.parametrize(
-    ("script", "outcome"),
-    [("echo ended", HocketError), ("echo running", BeganError), ("exit 1", BeganError)],
-)
-def test_an_allocation_that_the_landlord_takes_for_ended_does_not_join(
-    tmp_path, monkeypatch, script, outcome
-):
-    monkeypatch.setattr(steward, "find_or_fetch_programs", Mock(side_effect=BeganError))
-    (records := Records(tmp_path)).set_landlord(f"sh -c '{script}'")
-    with pytest.raises(outcome):
-        steward.Steward(records, Allocation("a", "n1"), print).run()
+def test_replicas_go_only_to_nodes_that_answer_for_the_term(tmp_path, monkeypatch):
+    records, nodes = Records(tmp_path), [node_of(f"n{n}") for n in range(4)]
+    for node in nodes:
+        records.put_node("a", node)
+    (own := steward.Steward(records, Allocation("a", "n0", 4), print)).tend()
+    for name in "n0", "n1", "n3":
+        records.note_ready(records.term(), name)
+    monkeypatch.setattr(steward, "OFFERS_S", 1e9)
+    own.tend()
+    assert records.term().hosts == ()
+    monkeypatch.setattr(steward, "OFFERS_S", 0)
+    own.tend()
+    assert records.term().hosts == ("n0", "n1", "n3")
+
+
+def test_a_pool_follows_the_least_of_the_nodes_that_have_not_ended(tmp_path):
+    records = Records(tmp_path)
+    for server, (name, gib) in enumerate({"large": 64.0, "small": 4.0}.items()):
+        records.claim_server(server, Claim(name, node_of(name, gib), 0))
+    client = Mock(**{"servers.return_value": [Mock(server=n, pool="default") for n in range(2)]})
+    own = steward.Steward(records, Allocation("large", "large"), print)
+    assert [own._size_pools(client), own._size_pools(client)] == [True, False]
+    records.note_ended("small")
+    assert [own._size_pools(client), own._size_pools(client)] == [True, False]
+    calls = [(call.args[0], call.args[1].memory_gib) for call in client.call.call_args_list]
+    assert calls == [(routes.SET_POOL, 4), (routes.SET_POOL, 64)]
 
 
 def test_a_site_that_has_given_out_a_server_is_never_made_anew(tmp_path):

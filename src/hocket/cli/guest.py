@@ -45,21 +45,17 @@ def up(
     folder: Path, allocation: str | None, landlord: str | None, agent_options: Sequence[str]
 ) -> None:
     from hocket.guest.allocation import find_allocation
-    from hocket.guest.keeper import keep
+    from hocket.guest.joining import join
     from hocket.guest.landlord import ASK_SLURM
     from hocket.guest.records import Records, split_command
 
     own, records = find_allocation(allocation, os.environ), Records(folder)
-    if allocation is None and os.environ["SLURM_LOCALID"] != "0":
-        return  # the node's first task does it all
     if landlord is not None:
         split_command(landlord)
     elif allocation is not None and records.landlord() == list(ASK_SLURM):
         raise HocketError("--allocation needs a --landlord, which can say when that has ended")
     records.open()
-    if landlord is not None and own.is_first:
-        records.set_landlord(landlord)
-    keep(records, own, agent_options, note)
+    join(records, own, landlord, agent_options, note)
 
 
 def down(folder: Path) -> None:

@@ -5,12 +5,13 @@ import os
 import re
 import socket
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from hocket.agent.checks import nvidia
 from hocket.agent.executor import devices
@@ -32,12 +33,13 @@ class Allocation(NamedTuple):
     node: str  # this one
     nodes: int = 1
     is_first: bool = True
+    is_named: bool = False  # by its user, and so no step of Slurm's
 
 
 class Node(Struct, frozen=True):
     name: str
     host: str
-    switch: str  # the nearest above it; empty if that is not known
+    switch: str  # the way down to the nearest above it; empty if that is not known
     accelerators: int
     model: str  # empty if the machine has no GPU
     devices: tuple[str, ...]
@@ -57,7 +59,7 @@ def find_allocation(name: str | None, variables: Mapping[str, str]) -> Allocatio
     if name is not None:
         if not re.fullmatch(r"\w[\w.+-]{0,99}", name, re.ASCII):
             raise HocketError("--allocation takes up to 100 letters, digits, dots and dashes")
-        return Allocation(name, socket.gethostname().partition(".")[0])
+        return Allocation(name, socket.gethostname().partition(".")[0], is_named=True)
     if not is_under_srun(variables):
         raise HocketError("run this as `srun hocket up`, or name this machine's --allocation")
     if "SLURM_HET_SIZE" in variables:
@@ -70,11 +72,23 @@ def find_allocation(name: str | None, variables: Mapping[str, str]) -> Allocatio
     )
 
 
+def take_the_steps_cores(variables: Mapping[str, str]) -> None:
+    """Slurm may bind each task of a node to a few, and one task runs the guest for them all."""
+    if variables.get("SLURM_CPU_BIND_TYPE", "").startswith("mask_cpu"):
+        texts = re.findall(r"0x\w+", variables.get("SLURM_CPU_BIND_LIST", ""))
+        masks = [int(text, 16) for text in texts]
+        cores = {n for mask in masks for n in range(mask.bit_length()) if mask >> n & 1}
+        os.sched_setaffinity(0, cores | os.sched_getaffinity(0))
+
+
 def survey(name: str, variables: Mapping[str, str]) -> Node:
     if _AMD_DRIVER.exists() and variables.get("ROCR_VISIBLE_DEVICES"):
         raise HocketError("a guest cannot keep jobs to its share of AMD's GPUs, only of NVIDIA's")
     has_gpus = devices.DRIVER.exists() or any(devices.DEV.glob("nvidia[0-9]*"))
     lent, own = lent_gpus(variables), []
+    if lent is not None and len(lent) < (given := int(variables.get("SLURM_GPUS_ON_NODE", 0))):
+        cure = f"run `srun --ntasks-per-node=1 --gpus-per-task={given} hocket up`"
+        raise HocketError(f"this task may use only {len(lent)} of its node's {given} GPUs; {cure}")
     if has_gpus and lent != []:  # with none lent, nvidia-smi may see none and fail
         found = list(asyncio.run(nvidia.survey(SURVEY_S)))
         own = found if lent is None else [_gpu_named(each, found) for each in lent]
@@ -90,7 +104,7 @@ def survey(name: str, variables: Mapping[str, str]) -> Node:
     return Node(
         name,
         host := socket.gethostname(),
-        _switch(variables),
+        _switch(name, variables),
         accelerators,
         (own and own[0].model) or "NVIDIA" * has_gpus,
         tuple(gpu.file for gpu in own),
@@ -115,10 +129,16 @@ def _gpu_named(name: str, found: list[nvidia.Gpu]) -> nvidia.Gpu:
     raise HocketError(f"the allocation has the GPU {name}, which is no whole GPU of nvidia-smi's")
 
 
-def _switch(variables: Mapping[str, str]) -> str:
-    """Slurm gives the way down to the node, such as spine.leaf3.gpu017, or its block."""
-    levels = variables.get("SLURM_TOPOLOGY_ADDR_PATTERN", "").count(".")
-    return variables["SLURM_TOPOLOGY_ADDR"].split(".")[levels - 1] if levels else ""
+def _switch(node: str, variables: Mapping[str, str]) -> str:
+    """Slurm gives the way down to the node, such as spine.leaf3.gpu017. Any name may have dots."""
+    return variables.get("SLURM_TOPOLOGY_ADDR", "").removesuffix(node).removesuffix(".")
+
+
+def hold_replicas_ports(node: Node, stack: ExitStack) -> None:
+    """Keeps jobs from them until the stack is closed."""
+    for port in (port for replica in node.replicas for port in astuple(replica)[1:]):
+        with suppress(OSError):
+            stack.enter_context(socket.socket()).bind(("", port))
 
 
 def claim_ports() -> tuple[int, socket.socket]:

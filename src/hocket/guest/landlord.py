@@ -10,6 +10,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -20,19 +21,29 @@ from hocket.site.programs import run_program
 ENDED, RUNNING = "ended", "running"
 OWN_VARIABLE = "HOCKET_ALLOCATION"
 ASK_SLURM = sys.executable, "-P", "-m", "hocket.guest.landlord"
-ANSWER_S = 30.0
+ANSWER_S, ASK_AGAIN_S = 30.0, 1.0
 
 _OVER = {
     *("BOOT_FAIL", "CANCELLED", "COMPLETED", "DEADLINE", "FAILED", "NODE_FAIL"),
     *("OUT_OF_MEMORY", "PREEMPTED", "TIMEOUT"),
 }
-_REQUEUED = {"PENDING", "RUNNING", "REQUEUE_HOLD", "SPECIAL_EXIT"}
+_STAY = "~"  # which no name of a landlord's has
+
+
+def stay_name(lease: str, number: int) -> str:
+    """What the site calls a named machine when that joins for the second time or a later one."""
+    return f"{lease}{_STAY}{number}" if number > 1 else lease
+
+
+def lease_of(allocation: str) -> str:
+    """What the landlord calls it."""
+    return allocation.partition(_STAY)[0]
 
 
 def has_ended(command: Sequence[str], allocation: str, own: str) -> bool:
     """Raises if the command says neither."""
-    asking = run_program([*command, allocation], ANSWER_S, variables={OWN_VARIABLE: own})
-    code, output = asyncio.run(asking)
+    line, variables = [*command, lease_of(allocation)], {OWN_VARIABLE: lease_of(own)}
+    code, output = asyncio.run(run_program(line, ANSWER_S, variables=variables))
     if code != 0 or output not in (ENDED, RUNNING):
         raise HocketError(f"it is not known whether {allocation} has ended ({output[-300:]})")
     return output == ENDED
@@ -63,6 +74,25 @@ class Step(NamedTuple):
         return f"{self.cluster}-{self.job}.{self.step}" + f"+{self.restarts}" * bool(self.restarts)
 
 
+def with_true_restarts(name: str) -> str:
+    """The name of this running step, with Slurm's own count if its `squeue` is here.
+
+    A job inherits SLURM_RESTART_COUNT from one that submits it, and `srun --jobid` sets none.
+    """
+    own, give_up_s = Step.named(name), time.monotonic() + ANSWER_S
+    while _slurms_own("squeue"):
+        try:
+            state, restarts, _ = _jobs(own)[own.job]
+            if state != "RUNNING":  # so the count may be that of its next run
+                raise HocketError(f"the job {own.job} is {state}")
+            return own._replace(restarts=int(restarts)).name
+        except HocketError as error:
+            if time.monotonic() > give_up_s:
+                raise HocketError(f"cannot learn which run of its job this is: {error}") from None
+        time.sleep(ASK_AGAIN_S)
+    return name
+
+
 def slurm_has_ended(asked: Step, own: Step) -> bool:
     """Slurm soon forgets a job, so a list without it must count. But only one that has the asker.
 
@@ -70,14 +100,11 @@ def slurm_has_ended(asked: Step, own: Step) -> bool:
     """
     if asked.cluster != own.cluster:
         raise HocketError(f"it is of the cluster {asked.cluster}, and this is {own.cluster}")
-    rows = _squeue("--states=all", "--Format=JobID:40,State:40,RestartCnt:40,JobArrayID:80")
-    jobs = {row[0]: row[1:] for row in rows if len(row) == 4}
-    if own.job not in jobs or len(jobs) < len(rows):
-        raise HocketError(f"squeue gave no whole list with this job, {own.job}")
+    jobs = _jobs(own)
     if asked.job not in jobs:
         return True
     state, restarts, shown_as = jobs[asked.job]
-    if state in _OVER or (state in _REQUEUED and int(restarts) > asked.restarts):
+    if state in _OVER or (state != "COMPLETING" and int(restarts) > asked.restarts):
         return True
     if state != "RUNNING":
         return False
@@ -88,6 +115,15 @@ def slurm_has_ended(asked: Step, own: Step) -> bool:
         return False
     _check_steps_are_listed(asked.job)
     return True
+
+
+def _jobs(own: Step) -> dict[str, list[str]]:
+    """The state, count of restarts and shown number of each of this account's."""
+    rows = _squeue("--states=all", "--Format=JobID:40,State:40,RestartCnt:40,JobArrayID:80")
+    jobs = {row[0]: row[1:] for row in rows if len(row) == 4}
+    if own.job not in jobs or len(jobs) < len(rows):
+        raise HocketError(f"squeue gave no whole list with this job, {own.job}")
+    return jobs
 
 
 def _check_steps_are_listed(job: str) -> None:
@@ -104,11 +140,16 @@ def _squeue(*options: str) -> list[list[str]]:
     return [row.split() for row in text.splitlines() if row.strip()]
 
 
-def _ask(command: str, *options: str) -> str:
-    """Slurm's own, though Hocket's may come first on the PATH. No variable may narrow its list."""
+def _slurms_own(command: str) -> str | None:
+    """Hocket's may come first on the PATH."""
     found = filter(None, (shutil.which(command, path=each) for each in os.get_exec_path()))
     outer = (it for it in found if Path(it).resolve().name not in ("hocket", "slurm-command"))
-    if (program := next(outer, None)) is None:
+    return next(outer, None)
+
+
+def _ask(command: str, *options: str) -> str:
+    """No variable may narrow its list."""
+    if (program := _slurms_own(command)) is None:
         raise HocketError(f"Slurm's {command} is not on the PATH")
     narrowing = "SQUEUE_", "SCONTROL_", "SLURM_CLUSTERS"
     variables = {name: it for name, it in os.environ.items() if not name.startswith(narrowing)}

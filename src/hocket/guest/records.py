@@ -4,15 +4,19 @@
     made                     the store has served, so the site must never be made anew
     allocations/A/N.node     what node N of allocation A has
     allocations/A/N.server   its number, once its credentials are there
+    allocations/A/N.ready    the term of A for which its keeper has offered to run a replica
+    allocations/A/N.done     its agent has left, and needs the replicas no more
     allocations/A/leave      `hocket down` was run, or its steward cannot go on
-    allocations/A/ended      the landlord's word
+    allocations/A/ended      the landlord's word, or that of its only machine
+    locks/A@N                held by that node's `hocket up`
+    pools/P                  the cores and memory that a steward last gave this pool
     terms/3                  the allocation that has the replicas in their third term
     terms/3.hosts            each replica's node, once site.toml and the credentials are there
     servers/7/claim          the allocation that has this server; beside it, its agent's files
     replicas/0/              a replica's disk and log
 
-A file appears whole. Where several may want one, the first to link it has it. No lock is taken, so
-a node may die or stand still at any moment.
+A file appears whole. Where several may want one, the first to link it has it. No node waits for
+another's lock, so a node may die or stand still at any moment.
 """
 
 import os
@@ -28,7 +32,7 @@ import msgspec
 from msgspec import Struct
 
 from hocket.guest.allocation import Node
-from hocket.guest.landlord import ASK_SLURM
+from hocket.guest.landlord import ASK_SLURM, lease_of
 from hocket.model import hostlist
 from hocket.model.errors import HocketError
 from hocket.site.config import GUEST_FOLDER
@@ -54,6 +58,7 @@ class Records:
     def __init__(self, site_folder: Path) -> None:
         self.site_folder = site_folder.absolute()
         self.folder = self.site_folder / GUEST_FOLDER
+        self.landlord_file = self.folder / "landlord"
 
     def open(self) -> None:
         """Makes the folders, private before any key is in them."""
@@ -66,15 +71,19 @@ class Records:
         site.chmod(0o700)
         if stat.S_IMODE(site.stat().st_mode) & 0o077:
             raise HocketError(f"{site} cannot be kept private; name another with --site")
-        self.folder.mkdir(exist_ok=True)
+        (self.folder / "locks").mkdir(parents=True, exist_ok=True)
+
+    def lock_of(self, allocation: str, node: str) -> Path:
+        """One path for all stays of a machine, by whichever link it reaches the site."""
+        return self.folder.resolve() / "locks" / f"{lease_of(allocation)}@{node}"
 
     def landlord(self) -> list[str]:
-        if not _exists(path := self.folder / "landlord"):
+        if not _exists(self.landlord_file):
             return list(ASK_SLURM)
-        return split_command(read_text(path))
+        return split_command(read_text(self.landlord_file))
 
     def set_landlord(self, command: str) -> None:
-        replace_file(self.folder / "landlord", f"{command}\n".encode())
+        replace_file(self.landlord_file, f"{command}\n".encode())
 
     def is_made(self) -> bool:
         return _exists(self.folder / "made")
@@ -98,6 +107,25 @@ class Records:
 
     def put_server(self, allocation: str, node: str, number: int) -> None:
         replace_file(self._of(allocation) / f"{node}.server", b"%d" % number)
+
+    def is_ready(self, term: Term, node: str) -> bool:
+        return _read(self._of(term.allocation) / f"{node}.ready", int) == term.number
+
+    def note_ready(self, term: Term, node: str) -> None:
+        replace_file(self._of(term.allocation) / f"{node}.ready", b"%d" % term.number)
+
+    def are_all_done(self, allocation: str) -> bool:
+        names = set(_names(self._of(allocation)))
+        return all(f"{Path(it).stem}.done" in names for it in names if it.endswith(".server"))
+
+    def note_done(self, allocation: str, node: str) -> None:
+        replace_file(self._of(allocation) / f"{node}.done", b"")
+
+    def size_of(self, pool: str) -> tuple[int, float] | None:
+        return _read(self.folder / "pools" / pool, tuple[int, float])
+
+    def note_size(self, pool: str, size: tuple[int, float]) -> None:
+        replace_file(self.folder / "pools" / pool, msgspec.json.encode(size))
 
     def has_ended(self, allocation: str) -> bool:
         return _exists(self._of(allocation) / "ended")

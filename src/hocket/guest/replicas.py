@@ -24,7 +24,7 @@ SERVER_GBPS, OVERSUBSCRIPTION = 400.0, 2.0  # both are assumed; `hocket link` ca
 def make_site(records: Records, nodes: Sequence[Node], pool: Pool) -> list[str]:
     """Returns each replica's node. What an earlier try left has served nobody, and is deleted."""
     folder = records.site_folder
-    for name in (*SITE_FILES, "guest/replicas", "guest/servers"):
+    for name in (*SITE_FILES, "guest/replicas", "guest/servers", "guest/pools"):
         if (path := folder / name).is_dir():
             shutil.rmtree(path)
         path.unlink(missing_ok=True)

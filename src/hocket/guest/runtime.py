@@ -1,47 +1,46 @@
-"""A node's folder in /dev/shm. What a killed guest leaves there, the account's next one deletes."""
+"""A node's folder, for its agent's and its jobs' small files.
+
+It is not in /dev/shm, where logind deletes all that an account owns when that logs out. Its lock
+keeps systemd-tmpfiles away. What a killed guest leaves, the account's next one deletes.
+"""
 
 import fcntl
 import os
+import secrets
 import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from hocket.agent.executor.orders import agent_tags
-from hocket.agent.shim.tags import SHARED_MEMORY, name_glob
+PARENT = Path("/tmp")  # and not $TMPDIR, which may be shared, or too long for a socket's name
 
-_PREFIX = "hocket-guest."
-_LOCK, _DATA = "keeper", "data"  # held while it lives, and a link to its agent's data folder
+_PREFIX, _DIGITS = (
+    ".hocket-",
+    16,
+)  # as a task's name, which `shim.work` knows to differ by server
 
 
 @contextmanager
 def runtime_folder() -> Iterator[Path]:
-    for lock in SHARED_MEMORY.glob(f"{_PREFIX}*/{_LOCK}"):
+    for left in PARENT.glob(_PREFIX + "[0-9a-f]" * _DIGITS):
         with suppress(OSError):
-            if lock.parent.lstat().st_uid == os.geteuid():
-                with lock.open() as file:
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    _delete(lock.parent)
-    folder = Path(tempfile.mkdtemp(prefix=_PREFIX, dir=SHARED_MEMORY))
-    with (draft := folder / "draft").open("w") as file:
+            if left.lstat().st_uid == os.geteuid():
+                with _locked(left):
+                    shutil.rmtree(left)
+    with _locked(draft := Path(tempfile.mkdtemp(prefix=f"{_PREFIX}new-", dir=PARENT))):
+        folder = draft.rename(PARENT / f"{_PREFIX}{secrets.token_hex(_DIGITS // 2)}")
         try:
-            fcntl.flock(file, fcntl.LOCK_EX)
-            draft.rename(folder / _LOCK)
             yield folder
         finally:
-            _delete(folder)
+            shutil.rmtree(folder, ignore_errors=True)
 
 
-def note_agent(folder: Path, data_folder: Path) -> None:
-    """So that its jobs' files are deleted too."""
-    (folder / _DATA).symlink_to(data_folder)
-
-
-def _delete(folder: Path) -> None:
-    with suppress(OSError):
-        tags = agent_tags((folder / _DATA).readlink())
-        for path in SHARED_MEMORY.glob(f"{name_glob(tags)}*"):
-            shutil.rmtree(path, ignore_errors=True)
-            path.unlink(missing_ok=True)
-    shutil.rmtree(folder, ignore_errors=True)
+@contextmanager
+def _locked(folder: Path) -> Iterator[None]:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield
+    finally:
+        os.close(descriptor)

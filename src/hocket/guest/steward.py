@@ -8,14 +8,16 @@ step can be repeated after a death at any point.
 import math
 import re
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from functools import cache
+from threading import Event
 
 from msgspec.structs import replace
 
 from hocket.client import Client, Unavailable
 from hocket.guest import landlord, replicas
-from hocket.guest.allocation import Allocation, Node
+from hocket.guest.allocation import MOST_REPLICAS, Allocation, Node
 from hocket.guest.records import Claim, Records, Term
 from hocket.model import api, routes, words
 from hocket.model.errors import HocketError
@@ -28,6 +30,7 @@ from hocket.store.programs import find_or_fetch_programs
 
 EMULATED = "emulated"  # in place of a model of GPU
 GATHER_S = 20.0  # for all nodes to come, before the replicas' are chosen
+OFFERS_S = 8.0  # for those to show that they still live
 ASK_EVERY_S = 5.0  # about an allocation that is not heard
 CALL_S, BUSY_PAUSE_S, CALM_PAUSE_S = 2.0, 0.3, 2.0
 QUIET_S = 15.0  # a shorter wait is not worth a line
@@ -43,17 +46,19 @@ class Steward:
         self._waits_s: dict[str, float] = {}  # since when each obstacle has stood
         self._obstacles: set[str] = set()  # of this round
         self._admitted: set[str] = set()
+        self._claimed_s = math.inf  # when it first saw that the replicas are to run here
+        self._may_be_missized = True  # servers have come or gone since it last saw the pools right
+        self.dismissed = Event()
 
     def run(self) -> None:
-        self._check_it_is_known_to_run()
         find_or_fetch_programs(self._tell)
         give_up_s = time.monotonic() + GATHER_S
         while len(self._nodes()) < self._allocation.nodes and time.monotonic() < give_up_s:
             time.sleep(BUSY_PAUSE_S)
-        while True:
+        while not self.dismissed.is_set():
             self.tend()
             is_calm = len(self._admitted) == self._allocation.nodes and not self._obstacles
-            time.sleep(CALM_PAUSE_S if is_calm else BUSY_PAUSE_S)
+            self.dismissed.wait(CALM_PAUSE_S if is_calm else BUSY_PAUSE_S)
 
     def tend(self) -> None:
         self._obstacles, is_served = set(), False
@@ -65,15 +70,6 @@ class Steward:
             with self._trying():
                 self._take_replicas(self._records.term())
         self._tell_of_waits()
-
-    def _check_it_is_known_to_run(self) -> None:
-        """Or another would fence its servers, and take its replicas, at the first silence."""
-        own, is_mistaken = self._allocation.name, False
-        with suppress(HocketError, OSError):
-            is_mistaken = landlord.has_ended(self._records.landlord(), own, own)
-        if is_mistaken:
-            cure = "in a requeued job of Slurm's, set SLURM_RESTART_COUNT as its script has it"
-            raise HocketError(f"the landlord says that this allocation, {own}, has ended; {cure}")
 
     def _nodes(self) -> list[Node]:
         return self._records.nodes(self._allocation.name)
@@ -118,7 +114,8 @@ class Steward:
             records.claim_term(term.number + 1, own)
         if (term := records.term()).allocation != own or term.hosts:
             return
-        nodes = self._nodes()
+        if not (nodes := self._live_nodes(term)):
+            return
         if records.is_made():
             hosts = replicas.move_replicas(records, nodes)
         else:
@@ -126,11 +123,50 @@ class Steward:
         records.begin_term(term.number, hosts)
         self._tell(f"The scheduler starts on {words.listing(list(dict.fromkeys(hosts)))}.")
 
+    def _live_nodes(self, term: Term) -> list[Node]:
+        """Those that have answered for this term. None while a likely host still may."""
+        self._claimed_s = min(self._claimed_s, time.monotonic())
+        nodes = self._nodes()
+        live = [node for node in nodes if self._records.is_ready(term, node.name)]
+        is_late = time.monotonic() > self._claimed_s + OFFERS_S
+        return live if is_late or live[:MOST_REPLICAS] == nodes[:MOST_REPLICAS] else []
+
     def _tend_servers(self) -> None:
         with Client.for_site(self._records.site_folder, replicas.STEWARD.name, CALL_S) as client:
             self._drop_ended(client, client.servers(ServerQuery(out=True)))
             if len(self._admitted) < self._allocation.nodes:
                 self._admit_all(client)
+            if self._may_be_missized:  # it looks again after a change, which may have met another's
+                self._may_be_missized = self._size_pools(client)
+
+    def _size_pools(self, client: Client) -> bool:
+        """Returns whether any has changed."""
+        servers = client.servers()
+        claims = {it.server: self._records.claim_of(it.server) for it in servers}
+        pools = self._nodes_by_pool(servers, claims)
+        return sum(self._size(client, pool, nodes) for pool, nodes in pools.items()) > 0
+
+    def _nodes_by_pool(
+        self, servers: Iterable[api.ServerView], claims: Mapping[int, Claim | None]
+    ) -> dict[str, list[Node]]:
+        """Without those of allocations that have ended."""
+        has_ended, pools = cache(self._records.has_ended), dict[str, list[Node]]()
+        for server in servers:
+            if (claim := claims.get(server.server)) and not has_ended(claim.allocation):
+                pools.setdefault(server.pool, []).append(claim.node)
+        return pools
+
+    def _size(self, client: Client, pool: str, nodes: list[Node]) -> bool:
+        """A pool offers what the least of its nodes has, so that no job outgrows an allocation.
+
+        What its owner has set stands until that least changes.
+        """
+        cores, gib = size = min(it.cores for it in nodes), min(it.memory_gib for it in nodes)
+        if has_changed := self._records.size_of(pool) != size:
+            settings = api.PoolSettings(cores_per_server=cores, memory_gib=gib)
+            client.call(routes.SET_POOL, settings, pool=pool)
+            self._records.note_size(pool, size)
+        return has_changed
 
     def _drop_ended(self, client: Client, servers: list[api.ServerView]) -> None:
         """All of an allocation are fenced at once, and by number, since a name is used again."""
@@ -140,6 +176,7 @@ class Steward:
                 gone.setdefault(claim.allocation, []).append(server)
         gone.pop(self._allocation.name, None)
         for allocation in filter(self._has_ended, gone):
+            self._may_be_missized = True
             with self._trying():
                 numbers = [str(it.server) for it in gone[allocation] if it.state != "fenced"]
                 for first in range(0, len(numbers), api.MOST_FENCED):
@@ -167,6 +204,7 @@ class Steward:
                 issue(load_site(records.site_folder), [Identity.server(server.server)])
                 records.put_server(own, node.name, server.server)
             self._admitted.add(node.name)
+            self._may_be_missized = True
         if len(self._admitted) > before:
             replicas.admit_owner(records)
 
@@ -177,23 +215,16 @@ class Steward:
         present: dict[str, api.ServerView],
         claims: dict[int, Claim],
     ) -> api.ServerView:
-        """A pool offers what the least of its servers has, so no job outgrows an allocation."""
         pool = pool_for(node, [*(pools := client.pools())])
         if pool.name != pools[0].name and not any(it.pool == pool.name for it in present.values()):
             cure = f"only jobs with --pool {pool.name} run there"
             self._tell(f"{node.name} has other accelerators than the site began with, so {cure}.")
-        mates = [
-            claims[it.server].node
-            for it in present.values()
-            if it.pool == pool.name and it.server in claims
-        ]
-        settings = api.PoolSettings(
-            pool.accelerators_per_server,
-            accelerator=pool.accelerator,
-            cores_per_server=min(it.cores for it in (node, *mates)),
-            memory_gib=min(it.memory_gib for it in (node, *mates)),
-        )
-        client.call(routes.SET_POOL, settings, pool=pool.name)
+        if pool not in pools:
+            width, model = pool.accelerators_per_server, pool.accelerator
+            settings = api.PoolSettings(width, None, model, node.cores, node.memory_gib)
+            client.call(routes.SET_POOL, settings, pool=pool.name)
+        mates = self._nodes_by_pool(present.values(), claims).get(pool.name, [])
+        self._size(client, pool.name, [node, *mates])
         racks = {claim.node.switch: claim.rack for claim in claims.values()}
         rack = racks.get(node.switch, max(racks.values(), default=-1) + 1)
         self._tell(

@@ -64,6 +64,19 @@ def test_a_job_runs_as_its_account_and_reaches_nothing_of_the_agent_s(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change accounts")
+def test_a_job_that_tidies_its_shared_memory_keeps_hockets_files(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    (tmp_path / "accounts.toml").write_text('alice = "nobody"')
+    unstarted.prefix = WITH_SMALL_SHM
+    unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
+    tidies = """had=$(ls /dev/shm); touch /dev/shm/own; rm -rf /dev/shm/*
+        [ "$(ls /dev/shm)" = "$had" ] && [ -w $HOCKET_GATE -a -w $HOCKET_GATE.stops ]"""
+    scheduler.desire(launch("1", tidies, workdir="/"))
+    assert scheduler.exit_of("1").code == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change accounts")
 def test_what_a_job_leaves_in_shared_memory_goes_with_it(
     unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:

@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from hocket.agent.core.events import Event, TaskId, Unready
 from hocket.agent.executor.orders import Host
-from hocket.agent.shim.tags import SHARED_MEMORY
+from hocket.agent.shim.tags import TASK_FILES
 from hocket.agent.timeouts import FAILURE_COUNTS_S, READINESS_CHECK_S
 
 LEAST_SHARED_MEMORY_BYTES = 1 << 20
@@ -72,7 +72,7 @@ class Readiness:
     def _shared_memory_problem(self) -> str:
         if self._host.private_shm:
             return ""
-        room = os.statvfs(SHARED_MEMORY)
+        room = os.statvfs(TASK_FILES)
         no_bytes = room.f_blocks and room.f_bavail * room.f_frsize < LEAST_SHARED_MEMORY_BYTES
         no_files = room.f_files and not room.f_favail
-        return f"{SHARED_MEMORY} is full" if no_bytes or no_files else ""
+        return f"{TASK_FILES} is full" if no_bytes or no_files else ""

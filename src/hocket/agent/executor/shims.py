@@ -39,10 +39,10 @@ from hocket.agent.shim.orders import (
 )
 from hocket.agent.shim.outcome import SO_FAR
 from hocket.agent.shim.process_tree import children_of
-from hocket.agent.shim.shm import new_tmpfs
+from hocket.agent.shim.shm import lend, new_tmpfs
 from hocket.agent.shim.signals import BEGIN, GIVE_UP, SIGNALS
 from hocket.agent.shim.tags import (
-    SHARED_MEMORY,
+    TASK_FILES,
     file_path,
     kill_tagged,
     name_of,
@@ -176,15 +176,14 @@ def spawn_shim(
             cgroup.create()
             on_failure.callback(cgroup.remove)
             enforce(cgroup, orders["limits"])
-        tmpfs = new_tmpfs() if orders["private_shm"] else os.open(SHARED_MEMORY, os.O_PATH)
+        tmpfs = new_tmpfs() if orders["private_shm"] else os.open(TASK_FILES, os.O_PATH)
         _closed_by(always, tmpfs)
         channel = os.open(name_of(tag), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=tmpfs)
         _closed_by(on_failure, channel)
         on_failure.callback(remove_channel, tag)
         os.posix_fallocate(channel, 0, CHANNEL_BYTES)
         os.write(channel, pack_timing(timing))
-        if account := orders["account"]:
-            os.fchown(channel, account["uid"], account["gid"])
+        lend(name_of(tag), owner_of(orders), orders["private_shm"], tmpfs)
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
         files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
         files[KEPT] = kept.fileno() if kept else errors
@@ -206,14 +205,14 @@ def _write_in_shm(path: Path, text: str, orders: Orders, tmpfs: int) -> None:
     flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
     with os.fdopen(os.open(path.name, flags, 0o400, dir_fd=tmpfs), "w", encoding="utf-8") as file:
         file.write(text)
-        os.fchown(file.fileno(), *owner_of(orders) or (-1, -1))
+    lend(path.name, owner_of(orders), orders["private_shm"], tmpfs)
 
 
 def _bind_in_shm(listener: socket.socket, tag: int, orders: Orders, tmpfs: int) -> None:
     name = file_path(tag, "socket").name
     os.fchmod(listener.fileno(), 0o600)
     listener.bind(f"/proc/self/fd/{tmpfs}/{name}")
-    os.chown(name, *owner_of(orders) or (-1, -1), dir_fd=tmpfs, follow_symlinks=False)
+    lend(name, owner_of(orders), orders["private_shm"], tmpfs)
     listener.listen(socket.SOMAXCONN)
 
 

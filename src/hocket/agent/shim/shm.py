@@ -51,6 +51,22 @@ def mount_privately(tmpfs: int) -> None:
     _checked(_libc.syscall(_MOVE_MOUNT, tmpfs, b"", *target, _EMPTY_SOURCE_PATH))
 
 
+def lend(
+    name: Path | str, owner: tuple[int, int] | None, is_private: bool, folder: int | None = None
+) -> None:
+    """Lets the job use a file that we have made for it, before any of its processes runs.
+
+    In a /dev/shm of its own it gets that right by its group. So it cannot delete the file, as many
+    scripts would in clearing up after earlier jobs.
+    """
+    if owner and is_private:
+        rights = os.stat(name, dir_fd=folder).st_mode & 0o700
+        os.chown(name, -1, owner[1], dir_fd=folder)
+        os.chmod(name, rights | rights >> 3, dir_fd=folder)
+    elif owner:
+        os.chown(name, *owner, dir_fd=folder, follow_symlinks=False)
+
+
 def lay_beneath(folder: Path, more: Path) -> None:
     """Makes a folder show the files of another too. Call `own_mounts` first.
 
