@@ -14,7 +14,7 @@ from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK
 from tests.scheduler.core.test_calendar import HOUR_S, SAVING, SHORT, limit
 from tests.scheduler.core.test_evictions import SAVED
-from tests.scheduler.core.test_sets import running
+from tests.scheduler.core.test_sets import CRASH, SCRIPT, TOLD, running
 
 KILLED = Exit("time_limit", 143)
 
@@ -35,6 +35,34 @@ def test_a_job_that_missed_its_extension_runs_again_if_it_may(site, spec, end, r
     seen = site.state.jobs[job]
     assert (seen.state, seen.restarts_used) == (state, 0)
     assert seen.time_left_s >= HOUR_S - 600
+
+
+@pytest.mark.parametrize(
+    ("ran_s", "end", "state"),
+    [(600, TOLD, "queued"), (600, OK, "succeeded"), (HOUR_S, OK, "succeeded")],
+)
+def test_so_does_a_script_whose_idle_server_left_at_the_old_limit(site, ran_s, end, state):
+    spec = replace(SCRIPT, accelerators=16, time_limit_s=600, restarts=1)
+    site.do(limit(job := site.run(spec, 0, 1), HOUR_S))
+    site.wait(ran_s)
+    site.report(1, job, replace(OK, ran_s=ran_s))
+    assert site.state_of(job) == ("running" if ran_s == HOUR_S else "stopping")
+    site.report(0, job, end)
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == (state, 0)
+
+
+@pytest.mark.parametrize("end", [TOLD, SAVED, OK, CRASH])
+@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize("spec", [SHORT, SAVING])
+def test_no_script_waits_for_such_a_server(site, spec, restarts, end):
+    spec = replace(spec, batch=SCRIPT.batch, accelerators=16, time_limit_s=600, restarts=restarts)
+    site.do(limit(job := site.run(spec, 0, 1), HOUR_S))
+    site.wait(600)
+    site.report(1, job, replace(OK, ran_s=600))
+    assert site.state_of(job) == "stopping"
+    site.report(0, job, end)
+    unfinished = "queued" if restarts or spec.stoppable else "failed"
+    assert site.state_of(job) == ("succeeded" if end is OK else unfinished)
 
 
 def test_the_answer_names_a_server_that_has_not_taken_the_limit(site):

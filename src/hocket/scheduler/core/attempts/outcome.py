@@ -18,7 +18,12 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.steps import IN_ANOTHER_PART
 from hocket.scheduler.core.attempts import cuts
-from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
+from hocket.scheduler.core.attempts.verdicts import (
+    EndedTask,
+    Verdict,
+    ended_tasks,
+    finished_command,
+)
 from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, StopCause
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -99,7 +104,8 @@ class Evidence:
     def missed_an_extension(self, task: EndedTask) -> bool:
         """Whether it was ended at a time limit that was no longer the job's."""
         ran_s, left_s = task.exit.ran_s, self.job.time_left_s
-        was_changed = self.attempt.limit_version > 1 and task.exit.cause == "time_limit"
+        is_at_limit = task.exit.cause == "time_limit" or task.verdict == "finished"  # being idle
+        was_changed = self.attempt.limit_version > 1 and is_at_limit
         return bool(was_changed and ran_s and left_s and ran_s < left_s)
 
     @cached_property
@@ -154,11 +160,17 @@ class Evidence:
         """An agent may name a node rank that the job does not have."""
         return self.attempt.rows[min(node_rank, self.attempt.width - 1)].server
 
+    def _is_still_needed(self, task: EndedTask) -> bool:
+        """Whether it served the steps of a command that has not finished."""
+        return bool(self.job.spec.runs_once and task.node_rank and not finished_command(self.job))
+
     def _claim(self, task: EndedTask) -> Claim:
         end, claim = task.exit, CLAIMS[task.verdict]
         saved_at_limit = end.save and not self.job.restored and self.is_past_limit(task)
         is_unasked = saved_at_limit and not self.attempt.order("checkpoint")
         if (end.cause == "time_limit" or is_unasked) and claim != "requeue":
+            return "limit"
+        if claim == "finished" and self.missed_an_extension(task) and self._is_still_needed(task):
             return "limit"
         if claim == "crash" and end.cut_short and end.rank is None:
             return "told"
