@@ -25,7 +25,8 @@ def killed_s(job: Job, start_s: float, placement: Placement | None = None) -> fl
 
 
 def time_to_leave_s(spec: JobSpec) -> float:
-    return max(spec.grace_s, spec.save_limit_s * (spec.stoppable and not spec.borrow))
+    saves = bool(spec.stoppable or spec.after_save) and not spec.borrow
+    return max(spec.grace_s, spec.save_limit_s * saves)
 
 
 def claims_in(state: State, with_borrowers: bool = False) -> Claims:

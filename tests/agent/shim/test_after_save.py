@@ -2,12 +2,15 @@
 
 import gzip
 import sys
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
+from hocket.agent.shim.after_save import AfterSave
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, python, train
 from tests.agent.shim.test_whole_saves import ARCHIVES, LOOP
 from tests.agent.shim.test_wrappers import in_each_way
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 COUNTED = f"echo >>runs; {COPY}"
@@ -222,3 +225,19 @@ def test_and_never_those_of_a_later_rank(start, tmp_path):
 def test_a_job_that_has_finished_has_its_save_limit_past_its_time_limit(start):
     job = start("true", 0, after_save="sleep 5; touch kept", time_limit_s=3, grace_s=0)
     assert job.end().is_success and job.has("kept")
+
+
+def test_the_last_copy_counts_as_a_save_and_so_is_no_hang():
+    steps, saves = MagicMock(), Mock(state="whole")
+    orders = {"after_save": COPY, "node_rank": 0, "grace_s": 0}
+    after_save = AfterSave(orders, Mock(), steps, Mock(), saves)
+    after_save._run_command = lambda _: steps.stop_orders.tell.assert_called_with(is_saving=True)
+    assert after_save.run("finished") == (None, "")
+
+
+@known_bug("a script that ends by itself runs its trap first")
+def test_a_trap_in_a_function_does_not_tidy_the_save_away(start):
+    job = start("tidy() { rm -r saves; }; trap tidy EXIT; mkdir saves", 0, after_save=COPY)
+    job.end()
+    with the_bug():
+        assert job.has("kept")

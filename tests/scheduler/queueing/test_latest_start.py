@@ -114,15 +114,22 @@ def test_a_job_that_is_handed_back_as_soon_as_it_is_first_stays_first() -> None:
     assert list(site.started_s) == [one]
 
 
-@pytest.mark.parametrize("overtime", ["grace_s", "save_limit_s"])
+@pytest.mark.parametrize(
+    ("overtime", "kind"),
+    [
+        ("grace_s", {}),
+        ("save_limit_s", {"stoppable": True}),
+        ("save_limit_s", {"after_save": "cp a b"}),
+    ],
+)
 @pytest.mark.parametrize(("seconds", "fits"), [(1, True), (3600, False)])
 def test_backfill_counts_the_time_that_a_job_has_after_its_limit(
-    overtime: str, seconds: float, fits: bool
+    overtime: str, kind: dict[str, object], seconds: float, fits: bool
 ) -> None:
     site = site_of(1, 2)
     submit(site, 1, 600)
     urgent = submit(site, 2, 60, priority=10)
-    spec = {overtime: seconds, "stoppable": overtime == "save_limit_s"}
+    spec = {overtime: seconds, **kind}
     borrower = submit(site, 1, 5, Conduct(DAY_S, stubborn=True), **spec)
     assert (borrower in site.started_s) == fits
     assert wait_s(site, urgent) == 600

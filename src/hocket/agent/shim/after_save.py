@@ -90,7 +90,8 @@ class AfterSave:
         if not orders["processes"]:
             peers.note_held()
         peers.learn(Roll(copiers=self._own * runs_once, has_finished=runs_once and self._own == 1))
-        with waiting.aside(orders["silent_peer_s"], peers.spread):
+        past_limit_s = max(0.0, -self._steps.stop_orders.limit.left_s)  # as it awaited a trainer
+        with waiting.aside(orders["silent_peer_s"] - past_limit_s, peers.spread):
             if orders["processes"] or self._await_script():
                 kept = self.run("finished")
                 if runs_once:

@@ -349,7 +349,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def leaving_s(self) -> float:
         """The longest that it may take to go, once it is told to or reaches its time limit."""
         spec = self.spec
-        return max(spec.grace_s, spec.time_to_save_s * spec.stoppable)
+        return max(spec.grace_s, spec.time_to_save_s * bool(spec.stoppable or spec.after_save))
 
     @property
     def keeps_until_s(self) -> float:
@@ -454,7 +454,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             ran_s=self.ran_s,
             stops=self.next_stop - 1 - self.declined_stops if self.ran_s else 0,
             avoid=self.backoff.avoid,
-            grace_s=spec.grace_s,
+            grace_s=spec.grace_s if spec.stoppable else self.leaving_s,
             save_limit_s=spec.time_to_save_s if spec.stoppable else 0.0,
             number=int(split_id(self.id)[0]),
             pool=spec.pool,
