@@ -157,7 +157,9 @@ class Sets(Feature):
         assert may_fail or not job.set_end or attempt in self._excused, (
             "sets: a part failed for no reason"
         )
-        if job.set_end and may_fail:  # also one that was first stopped only to run again
+        # Also one that was first stopped only to run again, or that a restore held as it crashed.
+        ran_out = any(it.state == "failed" and it.stop_cause == "time_limit" for it in others)
+        if may_fail and (job.set_end or (job.restored and ran_out)):
             self.checks.ends_with_its_set(job.id)
         if not orders or attempt in self._excused:
             return
