@@ -55,6 +55,8 @@ class Steward:
         give_up_s = time.monotonic() + GATHER_S
         while len(self._nodes()) < self._allocation.nodes and time.monotonic() < give_up_s:
             time.sleep(BUSY_PAUSE_S)
+        with self._trying():  # without first calling replicas that may be long gone
+            self._take_replicas(self._records.term())
         while not self.dismissed.is_set():
             self.tend()
             is_calm = len(self._admitted) == self._allocation.nodes and not self._obstacles

@@ -16,6 +16,7 @@ from pathlib import Path
 from hocket.agent.shim.family import Member
 from hocket.agent.shim.launcher import is_shell_name
 from hocket.agent.shim.orders import Orders, owner_of
+from hocket.agent.shim.shm import lend
 
 _PLACES = "LOCAL_RANK", "SLURM_LOCALID", "OMPI_COMM_WORLD_LOCAL_RANK", "MPI_LOCALRANKID"
 _MOST_REPORTED_BYTES = 1 << 22
@@ -31,7 +32,7 @@ class Exports:
     def make_file(self, path: Path) -> None:
         """The one to which scripts add theirs."""
         self._reports = os.open(path, os.O_RDONLY | os.O_CREAT | os.O_EXCL, 0o600)
-        os.fchown(self._reports, *owner_of(self._orders) or (-1, -1))
+        lend(path, owner_of(self._orders), self._orders["private_shm"])
 
     def note_step(self, variables: Mapping[str, str]) -> None:
         self._latest = _of_first_process(variables.items()) or self._latest

@@ -35,6 +35,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from hocket.agent.shim.shm import lend
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.stop_orders import readable
 from hocket.agent.timeouts import (
@@ -88,11 +89,11 @@ class Trainers:
         self._lock, self._selector = threading.Lock(), selectors.EpollSelector()
         self._listener, self._is_closed = socket.socket(socket.AF_UNIX), False
 
-    def listen(self, path: Path, owner: tuple[int, int] | None) -> None:
+    def listen(self, path: Path, owner: tuple[int, int] | None, is_private: bool = False) -> None:
         listener = self._listener
         os.fchmod(listener.fileno(), 0o600)
         listener.bind(str(path))
-        os.chown(path, *owner or (-1, -1), follow_symlinks=False)
+        lend(path, owner, is_private)
         listener.listen(MOST_TRAINERS)
         self._selector.register(listener, selectors.EVENT_READ)
         threading.Thread(target=self._serve, daemon=True).start()
