@@ -8,4 +8,6 @@
 
 **The cost.** One `squeue` for each node, as it joins.
 
+**The finder's script had to change.** It took a `hocket release` that worked for a sign that the second run served, and then allowed 15 s. A guest's replicas now leave last, so the first run answered, and Slurm's requeue alone took 10 s of those. The script now first waits until the job is no longer COMPLETING, with the same limits. It still fails on 0.5. Fencing the first run's servers at once was tried, to save 7 s, and undone: a fence needs a server that the replicas have found silent.
+
 **The test.** `test_a_run_is_named_by_slurms_own_count` in `tests/guest/test_landlord.py`.
