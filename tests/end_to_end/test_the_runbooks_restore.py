@@ -1,7 +1,9 @@
 """The runbook's restore, step by step, after a power cut that one server is slow to return from."""
 
 import shutil
+import time
 from contextlib import ExitStack, suppress
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -42,6 +44,12 @@ class Site(Terminal):
         dates_s = [at_s for it in found for at_s in (it.submitted_s, it.started_s, it.finished_s)]
         return states, dates_s, [it.accelerator_s for it in found]
 
+    def used_s(self, dates_s):
+        """Between each of these dates and the next."""
+        with self.lab.client() as client:
+            periods = [client.usage(*each).rows for each in pairwise(dates_s)]
+        return [3600 * sum(row.accelerator_hours for row in rows) for rows in periods]
+
 
 def move_servers(old, new):
     """They keep their disks and addresses, and get the new site's credentials."""
@@ -79,6 +87,10 @@ def test_every_job_since_the_backup_comes_back_with_its_end_dates_and_charge(tmp
         states, dates_s, charges_s = site.ends(jobs)
         assert [code for _, code in states] == [3, 0, 0, 4, 0]
         ran = runs.read_text()
+        hour_s = min(dates_s) // 3600 * 3600
+        bounds_s = [None, *range(int(hour_s) + 3600, int(time.time()), 3600), time.time() + 1, None]
+        time.sleep(2)  # so that the log's date is beyond the last bound
+        by_hour_s = site.used_s(bounds_s)
         for number, agent in enumerate(site.lab.agents):
             eventually(lambda agent=agent: not any((agent.data / "held").iterdir()))
             site.lab.power_off(number)
@@ -109,4 +121,5 @@ def test_every_job_since_the_backup_comes_back_with_its_end_dates_and_charge(tmp
         assert back[0] == states
         assert back[1] == pytest.approx(dates_s, abs=2)
         assert back[2] == pytest.approx(charges_s, abs=1)
+        assert site.used_s(bounds_s) == pytest.approx(by_hour_s, abs=8)
         assert runs.read_text() == ran and "former.key" not in site.attempt("doctor").stdout

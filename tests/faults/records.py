@@ -322,6 +322,7 @@ class Charged(Record, frozen=True):
     of_cores: bool = False  # for its CPU jobs, in place of accelerators
     usage_s: float = 0.0  # as `hocket usage` showed it just afterwards
     booked_s: float = 0.0  # the part of that for attempts that have ended
+    late_s: float = 0.0  # and the part of that which was told after its job had finished
 
 
 class Fenced(Record, frozen=True):

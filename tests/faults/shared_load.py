@@ -207,7 +207,11 @@ class SharedLoad(Load):
                 it.booked_core_hours if of_cores else it.booked_accelerator_hours
                 for it in usage[tenant]
             )
-            figures = used_s, held, shown.on, of_cores, 3600 * hours, 3600 * booked
+            late = sum(
+                it.late_core_hours if of_cores else it.late_accelerator_hours
+                for it in usage[tenant]
+            )
+            figures = used_s, held, shown.on, of_cores, 3600 * hours, 3600 * booked, 3600 * late
             charges.append(Charged(tenant, sent_s, answered_s, *figures))
             self._usage.append(charges[-1])
         return all(map(agrees_with_usage, charges))

@@ -107,6 +107,10 @@ REBOOT = Fault("power cut", 4.0, 6.0, servers=(0,))
 
 # The checker, what it must say, and the history. With no words it must say nothing.
 CASES: list[tuple[str, str, Sequence[Record]]] = [
+    ("shares", "", [*costing(4.0)[:-1], FENCE, charged(4.5, late_s=0.5)]),
+    ("shares", "was charged 4.5", [*costing(4.0)[:-1], FENCE, charged(4.5)]),
+    ("shares", "later charged", [*costing(4.0)[:-1], charged(4.5, late_s=0.5)]),
+    ("shares", "later charged", [*costing(4.0)[:-1], FENCE, charged(44.0, late_s=40.0)]),
     ("P2", "", [*RESTORED, RELEASE]),
     ("P2", "its user allowed 1", RESTORED),
     ("P2", "its user allowed 1", [*RESTORED, replace(RELEASE, key="1_1")]),

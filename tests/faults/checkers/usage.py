@@ -65,7 +65,15 @@ def _wrong_sums(history: History, last: Charged) -> Iterator[str]:
     own = (
         key for key, it in history.orders.items() if it.tenant == last.tenant and not it.elements
     )
-    sum_s = sum(_charge_s(end, last.of_cores) for end in map(history.end_of, own) if end)
+    ends = {key: end for key in own if (end := history.end_of(key))}
+    sum_s = sum(_charge_s(end, last.of_cores) for end in ends.values()) + last.late_s
+    unpaid_s = sum(
+        _most_s(history, key) - _charge_s(end, last.of_cores)
+        for key, end in ends.items()
+        if last.late_s and bool(history.orders[key].cores) == last.of_cores
+        if _met_a_fence(history, key)
+    )
+    yield from _wrong_charge(f"{last.tenant} was later charged", last.late_s, 0.0, unpaid_s)
     if last.held:
         yield f"{last.tenant} is still charged for {last.held} accelerators at the end"
     yield from _wrong_charge(f"{last.tenant} was charged", last.accelerator_s, sum_s, sum_s)
@@ -105,6 +113,12 @@ def _has_true_dates(history: History, key: str) -> bool:
 def _was_fenced(history: History, server: int, from_s: float, to_s: float) -> bool:
     fences = *history.fences, *history.power_offs
     return any(each.server == server and from_s <= each.at_s <= to_s for each in fences)
+
+
+def _met_a_fence(history: History, key: str) -> bool:
+    servers = {process.started.server for process in history.processes_of[key]}
+    servers.update(*(call.seen.servers for call in history.calls_of[key] if call.seen))
+    return any(_was_fenced(history, server, *_life_s(history, key)) for server in servers)
 
 
 def _met_a_restart(history: History, from_s: float, to_s: float) -> bool:

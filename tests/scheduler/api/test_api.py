@@ -187,7 +187,12 @@ def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
         body = LEAST_BODIES.get(route.takes)
         assert request(stranger, route.method, path, body)[0] == 401
         assert request(stranger, route.method, path, body, Authorization="Bearer ~~")[0] == 401
-        is_of_the_site = route in (routes.WHOAMI, routes.POOLS, routes.SERVERS, routes.SERVER_GROUPS)
+        is_of_the_site = route in (
+            routes.WHOAMI,
+            routes.POOLS,
+            routes.SERVERS,
+            routes.SERVER_GROUPS,
+        )
         assert request(server, route.method, path, body)[0] == (200 if is_of_the_site else 403)
         if route.operator or "{job}" in route.path:
             assert request(bob, route.method, path, body)[0] == 403

@@ -4,10 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit, Status, TaskStatus
-from hocket.scheduler.core.attempts import late_evidence
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK
-from tests.scheduler.core.test_measured_times import GANG, LOST, TRAIN, charged_s, site
+from tests.scheduler.core.test_measured_times import (
+    GANG,
+    LOST,
+    TRAIN,
+    charged_s,
+    paid_by_its_user_s,
+    site,
+)
 
 __all__ = ["site"]
 
@@ -70,19 +76,13 @@ def test_it_counts_while_the_other_tasks_are_still_ending(site):
     assert site.state_of(job) == "failed" and charged_s(site, job) == 590
 
 
-def test_a_finished_job_stays_as_it_is(site):
+def test_a_finished_job_stays_as_it_is_and_its_user_pays_the_rest_once(site):
     job = fenced(site, TRAIN)
     before = site.state.jobs[job]
-    come_back(site, job, 290)
-    assert site.state.jobs[job] == before and charged_s(site, job) == 100
-    assert not before.totals.unrecorded
-
-
-def test_a_restore_books_no_record_that_the_forgotten_log_may_have(site):
-    job = fenced(site)
-    late_evidence.forget_all(site.state)
-    come_back(site, job, 290)
-    assert charged_s(site, job) == 100
+    for boot in "new", "newer":
+        come_back(site, job, 290, boot)
+    assert site.state.jobs[job] == before and before.totals.accelerator_s == 8 * 100
+    assert paid_by_its_user_s(site) == 290 and not before.totals.unrecorded
 
 
 @pytest.mark.parametrize(("seen_s", "paid_s"), [(280, 280), (20, 100), (1e6, 300)])

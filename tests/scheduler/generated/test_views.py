@@ -15,19 +15,12 @@ from hocket.scheduler.api.indexes.totals import Totals
 from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.calendar.choosing import rivals, servers_of
-from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import calendar, leaving
 from hocket.scheduler.core.state.commands import MakeWay
 from hocket.slurm.nodes import Node
 from tests.scheduler.core.driver import START_S
 from tests.scheduler.generated.site import GeneratedSite
-
-
-@pytest.fixture(autouse=True)
-def long_waits(monkeypatch):
-    """Here they are no outages, which would put off the hourly readings."""
-    monkeypatch.setattr(history, "OUTAGE_S", math.inf)
 
 
 class Views:
@@ -119,6 +112,17 @@ def running_s(jobs, servers, uptime_s):
     return totals
 
 
+def moved_s(views, after, until_s, counted):
+    """What the corrections that follow this reading have put before this date."""
+    carried = (it for n, one in views.readings.items() if n > after for it in one.corrections)
+    totals = Counter()
+    for it in *carried, *views.state.ledger.corrections.values():
+        share = it.share_before(until_s)
+        totals[it.user, it.tenant, "accelerators"] += share * counted(it.spent.accelerator_s)
+        totals[it.user, it.tenant, "cores"] += share * counted(it.spent.core_s)
+    return totals
+
+
 def assert_same(found, expected):
     for key in found.keys() | expected.keys():
         assert found[key] == pytest.approx(expected[key], abs=0.01), key
@@ -132,9 +136,9 @@ def test_the_views_agree(seed):
         """It is what has been booked, which never falls, and the time of each task since."""
         expected = views.usage_s(booked=True)
         assert all(expected[key] >= was for key, was in booked.items())
-        for reading in views.readings.values():
-            if reading.at_s not in at_readings:  # it was taken before its entry did anything
-                at_readings[reading.at_s] = booked + running_s(*before, reading.uptime_s)
+        for serial, reading in views.readings.items():
+            if serial not in at_readings:  # it was taken before its entry did anything
+                at_readings[serial] = booked + running_s(*before, reading.uptime_s)
         booked.update(expected - booked)
         before[:] = list(state.placed()), list(state.servers)
         expected.update(running_s(*before, state.ledger.uptime_s))
@@ -144,11 +148,15 @@ def test_the_views_agree(seed):
             parts.update(views.usage_s(*period))
         steps = pairwise([*at_readings.values(), expected])
         taken_back = sum((earlier - later for earlier, later in steps), Counter())  # of estimates
+        taken_back.update(moved_s(views, 0, math.inf, lambda used_s: max(0.0, -used_s)))
         for key in parts.keys() | expected.keys():
             assert -0.01 <= parts[key] - expected[key] <= taken_back[key] + 0.01, key
-        until_s = random.choice([*at_readings])
+        last_of_each_date = {reading.at_s: serial for serial, reading in views.readings.items()}
+        until_s, serial = random.choice([*last_of_each_date.items()])
         if until_s < state.ledger.at_s:
-            assert_same(views.usage_s(None, until_s), at_readings[until_s])
+            corrected = moved_s(views, serial, until_s, float)
+            corrected.update(at_readings[serial])
+            assert_same(views.usage_s(None, until_s), +corrected)
 
     def follow(site):
         views.follow(state := site.state)

@@ -1,7 +1,6 @@
 """The state machine's side of the history, and what it stores only once."""
 
 import asyncio
-import math
 import zlib
 from random import Random
 from types import SimpleNamespace
@@ -39,12 +38,6 @@ from tests.scheduler.simulation.disks import Platter
 SPEC = JobSpec(("train",), 8)
 SCRIPT = JobSpec(("job.sh",), batch=Batch("echo long\n" * 1000), login_env={"TOKEN": "secret" * 99})
 HOUR_S = 3600.0
-
-
-@pytest.fixture(autouse=True)
-def long_waits(monkeypatch):
-    """Here they are no outages, which would put off the hourly readings."""
-    monkeypatch.setattr(history, "OUTAGE_S", math.inf)
 
 
 def test_an_old_key_is_taken_only_if_the_history_is_known_to_lack_it():

@@ -81,7 +81,7 @@ def changes(state, recording):
     def until_now_s(uptime_s, job, times, server):
         return times.ran_s if times.has_ended else times.ran_by_s(uptime_s)
 
-    with patch.object(costs, "_run_s", costs._run_s if recording.is_of_0_5 else until_now_s):
+    with patch.object(costs, "run_s", costs.run_s if recording.is_of_0_5 else until_now_s):
         return [*differences(views(state, recording.history), recording.views)]
 
 

@@ -146,6 +146,8 @@ async def usage(
             borrowed_accelerator_hours=spent.borrowed_s / 3600,
             evictions=spent.evictions,
             evicted_accelerator_hours=spent.evicted_s / 3600,
+            late_accelerator_hours=spent.late_s / 3600,
+            late_core_hours=spent.late_core_s / 3600,
         )
         for key, spent in sorted(totals.items())
     ]

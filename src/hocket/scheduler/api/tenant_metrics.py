@@ -4,7 +4,8 @@ Only `default` and the tenants that an operator has set up get a label of their 
 up any number of other names, and those count together.
 
 Prometheus takes any fall of a counter for a new start from 0. So usage is counted from when this
-replica first read the state, under the label that its tenant had at the time.
+replica first read the state, under the label that its tenant had at the time. What comes
+back after a restore was counted before it, and is left out.
 """
 
 import asyncio
@@ -25,6 +26,8 @@ from hocket.site.containment import contained
 
 OTHERS = "(others)"  # no tenant can have this name
 MOST_TENANTS = 200
+
+_Figures = Mapping[str, float]  # by label
 
 _WAITS_S = (1, 10, 30, 60, 300, 900, 3600, 4 * 3600, 12 * 3600, 86_400, 3 * 86_400)
 
@@ -113,17 +116,25 @@ class TenantMetrics:
             held[self._label(row.tenant)] += row.held_accelerators
             lent[self._label(row.tenant)] += row.borrowed_accelerators
 
-        def counted(rises: _Rises, figure: Callable[[UsageRow], float]) -> Mapping[str, float]:
-            rises.count(((row.tenant, figure(row)) for row in usage.rows), self._label)
+        found = self._replica.state.ledger.recovery.found_usage
+
+        def counted(rises: _Rises, field: str, figure: Callable[[UsageRow], float]) -> _Figures:
+            parts = [(row.tenant, figure(row)) for row in usage.rows]
+            parts += ((tenant, -getattr(spent, field)) for tenant, spent in found.items())
+            rises.count(parts, self._label)
             return self._zeros() | rises.by_label
 
-        used_s = counted(self._used, lambda row: row.accelerator_hours * 3600)
-        core_s = counted(self._cores, lambda row: row.core_hours * 3600)
-        stops = counted(self._stops, lambda row: row.stops)
-        declined = counted(self._declined, lambda row: row.declined_stops)
-        lent_s = counted(self._borrowed, lambda row: row.borrowed_accelerator_hours * 3600)
-        evictions = counted(self._evictions, lambda row: row.evictions)
-        lost_s = counted(self._evicted, lambda row: row.evicted_accelerator_hours * 3600)
+        used_s = counted(self._used, "accelerator_s", lambda row: row.accelerator_hours * 3600)
+        core_s = counted(self._cores, "core_s", lambda row: row.core_hours * 3600)
+        stops = counted(self._stops, "stops", lambda row: row.stops)
+        declined = counted(self._declined, "declined_stops", lambda row: row.declined_stops)
+        lent_s = counted(
+            self._borrowed, "borrowed_s", lambda row: row.borrowed_accelerator_hours * 3600
+        )
+        evictions = counted(self._evictions, "evictions", lambda row: row.evictions)
+        lost_s = counted(
+            self._evicted, "evicted_s", lambda row: row.evicted_accelerator_hours * 3600
+        )
         quotas, limits = (
             {name: most for name, most in each.items() if name in self._labelled}
             for each in (usage.quotas, usage.borrow_limits)

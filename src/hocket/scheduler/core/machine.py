@@ -189,12 +189,11 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
     save_advice.count_time(state, entry.uptime_s)
-    passed_s = entry.uptime_s - ledger.uptime_s
-    ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
-    if has_clock_moved := abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
+    ledger.position, ledger.uptime_s = entry.position, entry.uptime_s
+    if has_clock_moved := abs(ledger.date_s - entry.at_s) > DATE_SLACK_S:
+        history.read_before_a_gap(state, entry.at_s)
         ledger.origin_s = entry.at_s - entry.uptime_s
-    if has_clock_moved or passed_s >= history.OUTAGE_S:
-        history.put_off_reading(state)
+    ledger.at_s = entry.at_s
     upkeep.advance(state, has_clock_moved, entry)
     ledger.fair_share.count(ledger.uptime_s)
     history.read_usage(state)

@@ -16,11 +16,14 @@ from hocket.model.plan import Plan
 from hocket.scheduler.core.attempts import (
     backoff,
     bad_servers,
+    billing,
     checkpoints,
     crowding,
     doubts,
     hardware,
     holds,
+    late_evidence,
+    late_tickets,
     outages,
     rooms,
     save_advice,
@@ -195,18 +198,17 @@ def _what_was_left_out(state: State, job: Job) -> str:
 
 def _settle(state: State, job: Job) -> Job:
     """Charges for an attempt that is over, and notes what it showed of servers and saves."""
-    cost = due = cost_of(state, job)
-    if guessed_s := job.recovered.guessed_s:  # what is booked never falls
-        due = Cost(*(max(0.0, each - guessed_s) for each in cost))
-        job = job.with_recovered(guessed_s=0.0)
-    job = _booked(state, job, due, job.latest.loss)
+    job = billing.book_attempt(state, job, cost := cost_of(state, job))
+    spent = billing.spent_by(state, job)
     save_advice.count_fault(state, job)
     if (suspect := job.latest.outcome.suspect) is not None:
         bad_servers.blame(state, job, suspect)
     if job.stop_cause != "withdrawal":
         job = replace(job, standing=None)
     job = conclude_stop(state, job)
-    return _with_eviction_booked(state, job, cost) if was_evicted(job) else job
+    job = _with_eviction_booked(state, job, cost) if was_evicted(job) else job
+    billing.note_counts(state, job, spent)
+    return job
 
 
 def was_evicted(job: Job) -> bool:
@@ -262,31 +264,6 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
         job, finished_s=at_s or state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s
     )
     job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")
-    job = without_found(state, job)
-    job = job.with_totals(unrecorded=()) if job.totals.unrecorded else job
+    job = late_evidence.hand_over(state, late_tickets.close(state, job))
+    job = job.with_totals(bookings=()) if job.totals.bookings else job
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
-
-
-def without_found(state: State, job: Job) -> Job:
-    """An attempt that will not be adopted costs what its servers have told."""
-    if not (found := job.recovered.found):
-        return job.with_recovered(told=None) if job.recovered.told is not None else job
-    ticket, booked_s = found.ticket, job.totals.accelerator_s + job.totals.core_s
-    ran_s = math.fsum(each.task.ran_s or 0.0 for each in found.sightings.values())
-    cost_s = ticket.charged_s + ran_s * (len(ticket.slots) or ticket.spec.cores or 1)
-    return book_late(state, job, max(0.0, cost_s - booked_s)).with_recovered(found=None, told=None)
-
-
-def book_late(state: State, job: Job, cost_s: float) -> Job:
-    """For attempts that the log does not know, or has booked too low."""
-    state.ledger.fair_share.add(state.holder_of(job), cost_s)
-    return _booked(state, job, Cost(cost_s, 0.0) if job.spec.accelerators else Cost(0.0, cost_s))
-
-
-def _booked(state: State, job: Job, cost: Cost, loss: float = 0.0) -> Job:
-    spent, totals = state.ledger.accounts[job.user].spent, job.totals
-    accelerator_s, core_s = cost
-    spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, loss, core_s)
-    spent[job.spec.tenant] = spent[job.spec.tenant].lent(accelerator_s * job.spec.borrow)
-    accelerator_s, core_s = totals.accelerator_s + accelerator_s, totals.core_s + core_s
-    return job.with_totals(accelerator_s=accelerator_s, core_s=core_s)

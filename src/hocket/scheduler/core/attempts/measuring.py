@@ -19,6 +19,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.scheduler.core.attempts import billing
 from hocket.scheduler.core.state.commands import (
     Attached,
     Command,
@@ -27,7 +28,7 @@ from hocket.scheduler.core.state.commands import (
     Proposal,
     Reported,
 )
-from hocket.scheduler.core.state.costs import share_of, unheard_run_s
+from hocket.scheduler.core.state.costs import run_s, share_of, unheard_run_s
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
@@ -195,5 +196,8 @@ def put(state: State, found: Iterable[tuple[Task, Times | None]]) -> None:
         more_s = times.ran_by_s(now_s) - (old.ran_by_s(now_s) if old else 0.0)
         fair_share.correct(holder, size, more_s)
         fair_share.hold(holder, size * ((not times.has_ended) - bool(old)), now_s)
+        server = state.servers[row.server]
+        was_s = run_s(now_s, job, old, server) if old else 0.0
+        billing.note_estimate(state, job, times.began_s, was_s, run_s(now_s, job, times, server))
         rows[task.node_rank] = replace(row, times=times)
     state.put_job(job.with_attempt(rows=job.latest.rows.put(rows)))

@@ -38,6 +38,7 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         job.backoff.is_owed_time,
         job.set_end,
         attempt.limit_version,
+        totals.bookings,
     )
 
 

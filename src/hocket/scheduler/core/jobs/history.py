@@ -18,15 +18,20 @@ from hocket.scheduler.core.state.commands import (
     Stored,
 )
 from hocket.scheduler.core.state.costs import Cost, cost_of
-from hocket.scheduler.core.state.history_marks import HistoryMarks, KeyDates, Link, Mark, Reading
+from hocket.scheduler.core.state.history_marks import (
+    READING_S,
+    HistoryMarks,
+    KeyDates,
+    Link,
+    Mark,
+    Reading,
+)
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 KEPT_S = 366 * 86_400.0
 MARKS = 366  # in that time
-READING_S = 3600.0
-OUTAGE_S = 10.0  # between two entries
-TIMES_TOLD_S = 60.0  # after an outage, agents have told within this how long their tasks ran
+GAP_S = 10.0  # that the uptime lacks
 
 
 def unstored(state: State) -> Iterator[tuple[int, Job | Reading]]:
@@ -166,30 +171,40 @@ def expire(state: State) -> None:
     while marks.days and marks.days[0].uptime_s <= ledger.uptime_s - KEPT_S:
         deleted = marks.expired.link.serial
         marks = replace(marks, days=marks.days[1:], expired=marks.days[0], deleted=deleted)
+        last = marks.expired.link.serial
+        marks = replace(marks, corrected={n: s for n, s in marks.corrected.items() if n > last})
     ledger.history = marks
 
 
 def read_usage(state: State) -> None:
     """Before the first entry of each hour does anything, or sooner for the audit log."""
-    ledger, marks = state.ledger, state.ledger.history
-    hour = int(ledger.at_s // READING_S)
-    if (
-        hour != marks.hour or audit.wants_a_reading(marks)
-    ) and ledger.uptime_s >= marks.unread_until_s:
-        serial = last_serial(state) + 1
-        reading = replace(_reading(state), changes=marks.changes, changed_in=marks.changed_in)
-        marks = replace(marks, changes=(), changed_in=serial if marks.changes else marks.changed_in)
-        ledger.history = replace(marks, hour=hour, readings=marks.readings | {serial: reading})
+    marks = state.ledger.history
+    if state.ledger.at_s // READING_S != marks.hour or audit.wants_a_reading(marks):
+        _read(state, state.ledger.at_s)
 
 
-def put_off_reading(state: State) -> None:
-    """After an outage or a jump of the date, the log does not yet know what ran meanwhile."""
+def read_before_a_gap(state: State, next_s: float) -> None:
+    """The date jumps to that one. What the log has counted so far was not used in between."""
     ledger = state.ledger
-    if any(state.placed()):
-        ledger.history = replace(ledger.history, unread_until_s=ledger.uptime_s + TIMES_TOLD_S)
+    is_a_gap = next_s - ledger.date_s > GAP_S and next_s // READING_S > ledger.history.hour
+    if is_a_gap and ledger.accounts:
+        _read(state, ledger.date_s)
 
 
-def _reading(state: State) -> Reading:
+def _read(state: State, at_s: float) -> None:
+    ledger, marks, serial = state.ledger, state.ledger.history, last_serial(state) + 1
+    corrections = tuple(it for _, it in sorted(ledger.corrections.items()))
+    reading = replace(_reading(state, at_s), changes=marks.changes, changed_in=marks.changed_in)
+    readings = marks.readings | {serial: replace(reading, corrections=corrections)}
+    marks = replace(marks, changes=(), changed_in=serial if marks.changes else marks.changed_in)
+    if corrections:
+        earliest_s = min(it.since_s for it in corrections)
+        marks = replace(marks, corrected=marks.corrected | {serial: earliest_s})
+    ledger.history = replace(marks, hour=int(at_s // READING_S), readings=readings)
+    ledger.corrections = {}
+
+
+def _reading(state: State, at_s: float) -> Reading:
     """A running attempt's loss to the network is not in the log, and counts once it has ended."""
     ledger, running = state.ledger, defaultdict[tuple[str, str, bool], list[Cost]](list)
     for job in state.placed():
@@ -199,4 +214,4 @@ def _reading(state: State) -> Reading:
         accelerator_s, core_s = map(math.fsum, zip(*costs, strict=True))  # which are in any order
         charged = spent[user][tenant].charged(accelerator_s, 0.0, core_s)
         spent[user][tenant] = charged.lent(accelerator_s * is_loan)
-    return Reading(ledger.at_s, ledger.uptime_s, spent)
+    return Reading(at_s, ledger.uptime_s, spent)

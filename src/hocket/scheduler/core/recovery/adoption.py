@@ -24,6 +24,7 @@ from hocket.model.messages import RELEASED_ATTEMPTS, Exit, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.resources import SEATS
 from hocket.scheduler.core.attempts import (
+    billing,
     doubts,
     gang_ports,
     holds,
@@ -65,8 +66,9 @@ def note_found(state: State, job: Job, ticket: Ticket, sighting: Sighting, gap: 
         _end_the_earlier(state, job)
     if (job := state.jobs[job.id]).is_finished:
         return
-    if (unbooked_s := ticket.charged_s - job.totals.accelerator_s - job.totals.core_s) > 0:
-        state.put_job(lifecycle.book_late(state, job, unbooked_s))
+    state.put_job(
+        billing.book_earlier(state, job, ticket.charged_s, ticket.bookings, ticket.placed_s)
+    )
     if is_news or found.awaits == ticket.server:
         _try(state, job.id)
 
@@ -217,9 +219,11 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
         ticket = replace(ticket, orders=(*ticket.orders, ("cancellation", job.reason)))
     seats = dict.fromkeys(placement.servers, SEATS[0])  # for those whose task is at once gone
     seats |= {number: each.seat for number, each in found.sightings.items()}
-    booked_s = job.totals.accelerator_s + job.totals.core_s
     if job.latest.number == ticket.attempt:  # the log had taken it for lost
-        job = job.with_recovered(guessed_s=(guessed_s := max(0.0, booked_s - ticket.charged_s)))
+        guessed_s = max(0.0, billing.booked_s(job) - ticket.charged_s)
+        job = job.with_recovered(guessed_s=guessed_s).with_totals(
+            unrecorded=(), bookings=ticket.bookings
+        )
         state.ledger.fair_share.add(state.holder_of(job), -guessed_s)
     else:
         job = validator.with_latest_kept(state, job)

@@ -13,7 +13,7 @@ from hocket.model import size_range, words
 from hocket.model.api import Done
 from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status
-from hocket.scheduler.core.attempts import doubts, holds, lifecycle, resources
+from hocket.scheduler.core.attempts import doubts, holds, late_tickets, resources
 from hocket.scheduler.core.jobs import admission, arrays, dependencies, forgotten_keys, job_control
 from hocket.scheduler.core.state import commands, elements, parts
 from hocket.scheduler.core.state.commands import Refused
@@ -150,11 +150,10 @@ def _end_hold(state: State, job: Job, command: commands.Release) -> None:
     job = _with_terms(state, job, command.accelerators)
     if job.restored and job.spec.dependency:  # the log may lack when that was met
         job = replace(job, queued_uptime_s=state.ledger.uptime_s)
-    job = _for_one_run(state, job)
+    job = _for_one_run(state, late_tickets.close(state, job))
     for element in elements.made(state, job, ["held"]) if job.array else ():  # the rest inherit it
         state.put_job(_for_one_run(state, _with_size(element, command.accelerators)))
     awaited = tuple(one for one in job.recovered.awaited if one.job in state.jobs)
-    job = lifecycle.without_found(state, job)
     job = job.with_attempt(held_end_s=0.0).with_recovered(awaited=(), ends_as=None)
     job = replace(job, awaits=job.awaits + awaited)
     job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))

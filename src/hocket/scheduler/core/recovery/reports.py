@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.arrays import split_id
 from hocket.model.messages import RELEASED_ATTEMPTS, Status, TaskStatus
+from hocket.scheduler.core.attempts import late_evidence, late_tickets
 from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.recovery import adoption, releases, revival, unopened_tickets
 from hocket.scheduler.core.servers import presence, replaced_machines
@@ -63,6 +64,8 @@ def report(state: State, command: Reported) -> None:
     if is_new and replaced_machines.took_over_unknown(state, command):
         presence.ask_a_successor(state, command)
         return
+    if is_new:
+        late_evidence.note_records(state, number, status)
     if gap := state.servers[number].gap if is_new else None:
         _take_in(state, command, gap := replace(gap, is_awaited=True))
         if status.next_page:
@@ -83,6 +86,8 @@ def report(state: State, command: Reported) -> None:
     if is_new:
         _end_what_has_finished(state, number, status)
         unopened_tickets.ask_again(state, number)
+        late_evidence.await_no_more(state, number)
+        late_tickets.forget_if_all_have_told(state)
 
 
 def _spare_only_what_is_found(state: State, number: int) -> None:
@@ -148,6 +153,7 @@ def _numbers_of(state: State, number: int) -> list[int]:
 
 
 def _note_ticket(state: State, ticket: Ticket, sighting: Sighting, gap: Gap) -> None:
+    late_tickets.note(state, ticket, sighting)
     job = arrays.recorded(state, ticket.job) or revival.revive(state, ticket, gap)
     if job is None or job.is_finished or (job.user, job.key) != (ticket.user, ticket.key):
         return

@@ -17,7 +17,7 @@ it has begun.
 from msgspec.structs import replace
 
 from hocket.model.arrays import id_order
-from hocket.scheduler.core.attempts import late_evidence
+from hocket.scheduler.core.attempts import billing
 from hocket.scheduler.core.attempts.holds import hold
 from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.scheduler.core.jobs.arrays import hold_for_restore
@@ -37,7 +37,6 @@ def begin_again(state: State, command: Restored) -> None:
     replaced_machines.doubt(state)
     note_fork(state)
     audit.add(state, "", "", "The store was restored. The changes since its backup are forgotten.")
-    late_evidence.forget_all(state)
     ledger, recovery = state.ledger, state.ledger.recovery
     beyond = max(1000 * command.at_s, ledger.next_job)
     gap = Gap((command.epoch, ledger.position, "", 0), ledger.next_job)
@@ -57,6 +56,7 @@ def begin_again(state: State, command: Restored) -> None:
         orders = server.power_orders + forgotten
         untold = server.unopened.gap if server.unopened else server.gap or gap
         silent = replace(silent, gap=Gap(untold.since, untold.first_job), unopened=None)
+        billing.note_presence(state, server, silent)
         state.put_server(number, replace(silent, power_orders=orders))
     for array in sorted(state.arrays):
         hold_for_restore(state, state.jobs[array])

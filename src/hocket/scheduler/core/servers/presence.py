@@ -20,9 +20,9 @@ from hocket.model.messages import (
 from hocket.model.relays import holder_name
 from hocket.model.use import Consumed
 from hocket.scheduler.core.attempts import (
+    billing,
     expected_ends,
     hangs,
-    late_evidence,
     measuring,
     save_advice,
     standby,
@@ -183,8 +183,6 @@ def report(state: State, command: Reported) -> None:
     orphans = tuple(filter(_orphans(server, status).__contains__, server.orphans))
     spared = tuple(job for job in server.spared if job in orphans and job in _alive(status))
     account_for(state, number, replace(server, orphans=orphans, spared=spared))
-    if booted and before.fenced is not None:
-        late_evidence.note_return(state, number, status)
     for task, seen in pair(server, status):
         if seen:
             measuring.note_report(state, task, seen, status.age_s, before)
@@ -213,7 +211,9 @@ def heard_at(state: State, server: Server, holder: int) -> Server:
     if server.replica == holder:
         return server
     now_s = state.ledger.uptime_s
-    return replace(server, replica=holder, connected_s=now_s, found_silent_after=NO_DOWNTIME)
+    heard = replace(server, replica=holder, connected_s=now_s, found_silent_after=NO_DOWNTIME)
+    billing.note_presence(state, server, heard)
+    return heard
 
 
 def put_presence(state: State, number: int, server: Server) -> None:
@@ -349,6 +349,7 @@ def detach(state: State, command: Detached) -> None:
             power_failure="",
             found_silent_after=command.after,
         )
+        billing.note_presence(state, state.servers[number], server)
         put_presence(state, number, server)
         if state.by_state["starting"] or state.by_state["stopping"]:
             standby.note_readiness(state, number, None)
@@ -367,7 +368,9 @@ def note_sign_of_life(state: State, command: Unintelligible) -> None:
     for number in command.servers:
         if (server := state.servers[number]).state == "silent":
             since_s = state.ledger.uptime_s
-            state.put_server(number, replace(server, silent_since_s=since_s, power_failure=why))
+            alive = replace(server, silent_since_s=since_s, power_failure=why)
+            billing.note_presence(state, server, alive)
+            state.put_server(number, alive)
 
 
 def check_still_silent(state: State, number: int, incarnation: str, since_s: float) -> Server:

@@ -21,7 +21,7 @@ class Cost(NamedTuple):
 def cost_of(state: State, job: Job, later_s: float = 0.0) -> Cost:
     """Of a placed job. It is what would be booked if no silent server were ever heard again."""
     rows, at_s = job.latest.rows, state.ledger.uptime_s + later_s
-    runs_s = (_run_s(at_s, job, it.times, state.servers[it.server]) for it in rows if it.times)
+    runs_s = (run_s(at_s, job, it.times, state.servers[it.server]) for it in rows if it.times)
     total_s = share_of(job) * math.fsum(runs_s)
     return Cost(total_s, 0.0) if job.placement.slots else Cost(0.0, total_s)
 
@@ -37,7 +37,8 @@ def unheard_run_s(job: Job, times: Times, server: Server) -> float:
     return min(ran_s, (job.time_left_s or math.inf) + job.leaving_s)
 
 
-def _run_s(uptime_s: float, job: Job, times: Times, server: Server) -> float:
+def run_s(uptime_s: float, job: Job, times: Times, server: Server) -> float:
+    """How long a task counts as having run."""
     if times.ran_s is not None:
         return times.ran_s
     if server.replica is None:

@@ -13,6 +13,7 @@ from hocket.model.api import JobState
 from hocket.model.audit import Change
 from hocket.scheduler.core.state.spent import Spent
 
+READING_S = 3600.0
 KEY_PERIODS = 4
 KEY_GAP_S = 86_400.0
 
@@ -45,6 +46,21 @@ class Link(Struct, frozen=True, array_like=True):
     chain: int = 0
 
 
+class Correction(Struct, frozen=True, array_like=True, gc=False):
+    """See `corrections`."""
+
+    user: str
+    tenant: str
+    since_s: float
+    until_s: float
+    spent: Spent
+
+    def share_before(self, at_s: float) -> float:
+        if at_s >= self.until_s:
+            return 1.0
+        return (at_s - self.since_s) / (self.until_s - self.since_s) if at_s > self.since_s else 0.0
+
+
 class Reading(Struct, frozen=True, omit_defaults=True):
     """All usage up to a moment, that of running jobs included. It also carries the `audit` log."""
 
@@ -53,6 +69,7 @@ class Reading(Struct, frozen=True, omit_defaults=True):
     spent: dict[str, dict[str, Spent]]  # by user, then tenant
     changes: tuple[Change, ...] = ()  # since the last reading, oldest first
     changed_in: int = 0  # the serial of the last earlier reading that has any
+    corrections: tuple[Correction, ...] = ()  # of what `spent` has gained since the last reading
 
 
 class Mark(Struct, frozen=True, array_like=True):
@@ -72,7 +89,7 @@ class HistoryMarks(Struct, frozen=True):
     lost_keys: KeyDates = KeyDates()  # those that may have been in a hole
     readings: dict[int, Reading] = {}  # that are still in the state, by serial
     hour: int = -1  # of the last reading
-    unread_until_s: float = 0.0  # an uptime before which no reading is taken
+    corrected: dict[int, float] = {}  # by serial, the earliest date that a reading corrects
     forks: tuple[int, ...] = ()  # the last serial at each restore; other records once followed
     # The last record whose array's dropped elements may be missing from the marks, as under 0.3.
     uncounted: int | None = None  # none: the head

@@ -14,7 +14,7 @@ from hocket.model.usage import FairShare
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.failed_prologs import FailedPrologs
 from hocket.scheduler.core.state.fault_rate import FaultRate
-from hocket.scheduler.core.state.history_marks import HistoryMarks
+from hocket.scheduler.core.state.history_marks import Correction, HistoryMarks
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.links import Finding
 from hocket.scheduler.core.state.recovery import Recovery
@@ -90,6 +90,8 @@ class Ledger(Struct):
     fair_share: FairShare = field(default_factory=FairShare)
     fault_rate: FaultRate = field(default_factory=FaultRate)
     history: HistoryMarks = field(default_factory=HistoryMarks)
+    # For the next reading, by user, tenant, and first and last hour.
+    corrections: dict[tuple[str, str, int, int], Correction] = {}
     announcements: Announcements = field(default_factory=Announcements)
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first

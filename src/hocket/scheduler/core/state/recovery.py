@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from hocket.model.messages import EndStamp
+from hocket.scheduler.core.state.spent import Payer, Spent
 
 
 class Gap(Struct, frozen=True, array_like=True, gc=False):
@@ -21,6 +22,15 @@ class Unopened(Struct, frozen=True, gc=False):
     keys: tuple[str, ...]  # the names of those that would
 
 
+class ClosedJob(Struct, array_like=True):
+    """A job whose forgotten attempts are no longer awaited. See `attempts.late_tickets`."""
+
+    payer: Payer
+    known: int  # the attempts up to this one are paid for
+    last: int  # those after this one are not forgotten
+    paid: set[str]  # tasks of those in between
+
+
 class Recovery(Struct):
     at_s: int = 0  # when the store was last restored; 0 if it never was
     uptime_s: float = 0.0
@@ -36,6 +46,8 @@ class Recovery(Struct):
     revived: dict[int, int] = {}  # the job numbers that were made from tickets, 64 bits to a word
     ticket_keys: tuple[str, ...] = ()  # the names of those that `Unopened` tickets have needed
     skipped: tuple[tuple[int, int], ...] = ()  # the ranges of job numbers that restores jumped over
+    closed: dict[str, ClosedJob] = {}  # by job, oldest first
+    found_usage: dict[str, Spent] = {}  # by tenant: used before a restore, and counted after it
 
     def lacks(self, number: int) -> bool:
         """Whether a restore may have forgotten a job of this number, which has not come back."""

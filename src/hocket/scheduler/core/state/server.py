@@ -7,7 +7,9 @@ from hocket.model.api import ServerState
 from hocket.model.messages import CheckState
 from hocket.model.resources import UNMEASURED, Machine
 from hocket.scheduler.core.state.recovery import Gap, Unopened
+from hocket.scheduler.core.state.spent import Payer
 from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
+from hocket.scheduler.core.state.totals import Unrecorded
 
 
 class Task(Struct, frozen=True, array_like=True, gc=False):
@@ -70,6 +72,14 @@ class Slowness(Struct, frozen=True, array_like=True, gc=False):
     times: int = 0  # that it had been before
 
 
+class Unpaid(Struct, frozen=True, array_like=True, gc=False):
+    """A task of a finished job, whose record this fenced server may yet bring."""
+
+    job: str
+    payer: Payer
+    task: Unrecorded
+
+
 class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     incarnation: str = ""
     address: str = ""
@@ -91,6 +101,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     tasks: tuple[Task, ...] = ()
     orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
     spared: tuple[str, ...] = ()  # of those, the ones that may finish; its agent ends the others
+    unpaid: tuple[Unpaid, ...] = ()  # see `attempts.late_evidence`
     gap: Gap | None = None  # from a restore until it has told all
     unopened: Unopened | None = None  # it is asked again once one of those keys is at hand
     drained: str | None = None  # the reason

@@ -21,6 +21,7 @@ from hocket.model.messages import TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.attempt import StopCause
 from hocket.scheduler.core.state.sealing import Keys
+from hocket.scheduler.core.state.spent import Booking
 
 MOST_SPEC_BYTES = 600  # so that the tickets of a full server fit one status
 MOST_COMMAND_LETTERS = 256
@@ -55,6 +56,7 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     is_owed_time: bool = False
     set_end: Literal["succeed", "fail"] | None = None  # what an order from its set means
     limit_version: int = 1  # of the time limit in its spec
+    bookings: tuple[Booking, ...] = ()  # which date the last of `charged_s`
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from hocket.model.api import EvictedRun
 from hocket.model.use import Consumed
+from hocket.scheduler.core.state.spent import Booking
 
 
 class Outage(Struct, frozen=True, array_like=True, gc=False):
@@ -40,6 +41,7 @@ class Unrecorded(Struct, frozen=True, array_like=True, gc=False):
     share: int  # its accelerators, or else its cores
     booked_s: float
     most_s: float  # that its server is believed
+    began_s: float = 0.0  # a date; 0 if release 0.5 booked it
 
 
 class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -52,6 +54,7 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     evicted_s: float = 0.0  # the part of `accelerator_s` whose work those lost
     evicted_runs: tuple[EvictedRun, ...] = ()  # the last few
     unrecorded: tuple[Unrecorded, ...] = ()  # see `attempts.late_evidence`
+    bookings: tuple[Booking, ...] = ()  # its last few bookings, until it has finished
 
 
 class Habits(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -1,12 +1,13 @@
 """How `Ledger` has changed since format 8."""
 
-from hocket.scheduler.upgrade.records import Record, Snapshot
+from hocket.scheduler.upgrade.records import Record, Snapshot, drop
 
 
 def migrate(whole: Snapshot) -> None:
     _keep_usual_tenants(whole.ledger)
     for reading in whole.ledger["history"]["readings"].values():
         migrate_reading(reading)
+    drop(whole.ledger["history"], "unread_until_s")
     _pack_revived(whole.ledger["recovery"])
 
 
