@@ -30,3 +30,5 @@ A wrong "no" leaves the files on the server and says so. A wrong "yes" can destr
 ## Checks
 
 `tests/end_to_end/test_every_end.py` plays 7 ends in 4 states on one server and on two with the library, and 30 more cells with a handler. Its command is a plain `cp`.
+On release 0.5, 30 of those 86 cells fail.
+`bench/run stops --only cases` gave the same verdict for each of its 176 runs before and after.

@@ -1,8 +1,7 @@
 """The variables that a job's script has exported, for `after_save`. Later sources prevail:
 
     the job's, as the server's first process has them
-    those of the script's latest command, or of its latest step, which its `srun` has sent
-    those that the script, or a task's, had at its exit; see `traps`
+    the latest of: a command's; a step's, from its `srun`; a script's at its exit (see `traps`)
     those that it gave to the server's first trainer
 
 No shell tells of its variables while it waits for a command, so they are then read from that
@@ -28,6 +27,7 @@ class Exports:
         self._latest: Mapping[str, str] = {}
         self._of_trainer: Mapping[str, str] = {}
         self._reports: int | None = None
+        self._read_bytes = 0
 
     def make_file(self, path: Path) -> None:
         """The one to which scripts add theirs."""
@@ -35,28 +35,32 @@ class Exports:
         lend(path, owner_of(self._orders), self._orders["private_shm"])
 
     def note_step(self, variables: Mapping[str, str]) -> None:
+        self._read_reports()
         self._latest = _of_first_process(variables.items()) or self._latest
 
     def note_processes(self, members: list[Member], trainers: list[Member]) -> None:
         """A command in the background may be older than the script's last `export`."""
         commands = [it for it in members if it.role in ("unknown", "launcher")]
         commands = [it for it in commands if not it.process.is_fork]
+        commands = [it for it in commands if it.parent or not it.process.is_background]
+        self._read_reports()
         commands.sort(key=lambda it: it.process.is_background)
         self._latest = _first_among(commands) or self._latest
         self._of_trainer = _first_among(trainers) or self._of_trainer
 
     def all(self) -> dict[str, str]:
         of_job = next(iter(self._orders["processes"]), {})
-        return {**of_job, **self._latest, **self._reported(), **self._of_trainer}
+        self._read_reports()
+        return {**of_job, **self._latest, **self._of_trainer}
 
-    def _reported(self) -> dict[str, str]:
-        """The last report that is whole. Each ends with an empty entry."""
-        if self._reports is None:
-            return {}
-        from_byte = max(0, os.fstat(self._reports).st_size - _MOST_REPORTED_BYTES)
-        text = os.fsdecode(os.pread(self._reports, _MOST_REPORTED_BYTES, from_byte))
-        last = text.rpartition("\0\0")[0].rpartition("\0\0")[2]
-        return _of_first_process(_pairs(last.split("\0")))
+    def _read_reports(self) -> None:
+        """Those that are new and whole. Each ends with an empty entry."""
+        if self._reports is not None:
+            news = os.pread(self._reports, _MOST_REPORTED_BYTES, self._read_bytes)
+            for report in news.split(b"\0\0")[:-1]:
+                self._read_bytes += len(report) + 2
+                pairs = _pairs(os.fsdecode(report).split("\0"))
+                self._latest = _of_first_process(pairs) or self._latest
 
 
 def _first_among(members: list[Member]) -> dict[str, str]:

@@ -131,9 +131,9 @@ class Trainers:
     def _last_save_of(self, said: Registration) -> str:
         if said.last_save is not None:
             return said.last_save
-        if said.state == "failed":
-            return "failed"
-        return "open" if said.is_saving or (self._ask and said.state == "ready") else ""
+        if said.state == "failed" or (self._ask and said.state == "ready"):
+            return "failed"  # or it has not begun, or has finished its training
+        return "open" if said.is_saving else ""
 
     def ends_s(self) -> float:
         """When the last of them expects to end, by the monotonic clock. 0 until any has said."""
