@@ -106,13 +106,21 @@ def _serve():
 
 
 def _run(  # noqa: C901
-    folder, script, stops_at, ranks=1, force=False, calls_off=False, crashes=True, advised=False
+    folder,
+    script,
+    stops_at,
+    ranks=1,
+    force=False,
+    calls_off=False,
+    crashes=True,
+    advised=False,
+    most_attempts=None,
 ):
     """An `advised` job saves at every step, and crashes where another would be stopped."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "train.py").write_text(script)
     job, due = Job(), set(stops_at)
-    while len(job.results) < ranks and not job.error:
+    while len(job.results) < ranks and not job.error and job.attempts != most_attempts:
         job.attempts += 1
         with FakeShim() as shim, kept_port() as port:
             variables = {

@@ -23,9 +23,13 @@ def test_it_objects_before_any_stop_is_asked(tmp_path, framework):
 
 @both
 def test_a_forced_end_saves_a_checkpoint_that_is_refused_by_name(tmp_path, framework):
-    job = run(tmp_path, script("habits", framework, COUNT), [4], force=True)
-    assert job.attempts == 2 and "harmless=['model.count']" in job.error
+    job = run(
+        tmp_path, text := script("habits", framework, COUNT), [4], force=True, most_attempts=1
+    )
     assert "incomplete: model.count" in job.declines[0]
+    assert (
+        "harmless=['model.count']" in run(tmp_path, text).error
+    )  # of a job that is submitted anew
     job = run(tmp_path, script("habits", framework, COUNT + "harmless.append('model.count')"))
     assert (job.error, job.steps) == ("", 5)
 

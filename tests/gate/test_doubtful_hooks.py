@@ -68,7 +68,8 @@ def test_and_those_whose_load_needs_a_file(tmp_path):
 
 
 def test_at_a_forced_end_their_checkpoint_is_marked(tmp_path):
-    job = run(tmp_path, lightning(TAIL), [3], ranks=2, force=True)
+    run(tmp_path, lightning(TAIL), [3], ranks=2, force=True, most_attempts=1)
+    job = run(tmp_path, lightning(TAIL), ranks=2)
     assert "cannot be resumed exactly, because of Holder.parts" in job.error
 
 

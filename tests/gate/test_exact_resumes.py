@@ -146,7 +146,8 @@ def in_step(model):
     count += os.environ["HOCKET_ATTEMPT"] == "2"
     return 0
 """
-    error = run(tmp_path, text := script("habits", framework, habit), [2, 4], force=True).error
+    run(tmp_path, text := script("habits", framework, habit), [2, 4], force=True, most_attempts=2)
+    error = run(tmp_path, text).error
     (marked,) = [it for it in tmp_path.iterdir() if f"{it} cannot be resumed" in error]
     shutil.rmtree(marked) if marked.is_dir() else marked.unlink()
     job = run(tmp_path, text)

@@ -7,8 +7,6 @@ next save of any kind, and never counts against `save_total_limit`.
 import shutil
 from pathlib import Path
 
-from hocket.gate.durable import make_durable
-
 EARLIER = "earlier-"  # before a checkpoint's name, so that `save_total_limit` does not count it
 MARK = "hocket_advised"  # a file in the checkpoint
 
@@ -30,10 +28,3 @@ def set_aside(folder: Path) -> None:
             shutil.rmtree(aside, ignore_errors=True)
             each.parent.rename(aside)
     (folder / MARK).unlink(missing_ok=True)
-
-
-def drop_earlier(folder: Path) -> None:
-    """Once every rank has saved into `folder`."""
-    for each in list(folder.parent.glob(f"{EARLIER}checkpoint-*/{MARK}")):
-        make_durable(folder)
-        shutil.rmtree(each.parent, ignore_errors=True)

@@ -12,8 +12,12 @@ from hocket.gate.draws import DataDraws
 from hocket.gate.optimizer_precision import restore_precision
 
 
+def is_sharded(trainer: Any) -> bool:
+    return bool(trainer.is_fsdp_enabled or trainer.is_deepspeed_enabled)
+
+
 def complete_load(trainer: Any, folder: Path, saved: dict[str, Any]) -> None:
-    if trainer.is_fsdp_enabled or trainer.is_deepspeed_enabled:  # which load in their own way
+    if is_sharded(trainer):  # then it loads in its own way
         return
     model = trainer.accelerator.unwrap_model(trainer.model, keep_torch_compile=False)
     if hasattr(model, "base_model_prefix"):

@@ -1,6 +1,7 @@
 """The attributes that a script's own hooks save and load, and whether those hooks lose any."""
 
 import io
+import os
 import pickle
 import re
 import resource
@@ -25,6 +26,7 @@ LOSSY = "gets back fewer of its values than it had; save all, or name it in `kee
 _CONTAINERS = list, deque, set, dict
 _COLLECTIVE = re.compile("_?(all|barrier|broadcast|gather|monitored|reduce|scatter|send|recv)")
 _ACTS_OUTSIDE = "os.", "shutil.", "subprocess.", "socket."  # audit events
+_ONLY_READS = "os.listdir", "os.scandir", "os.walk"
 
 
 class Digest(NamedTuple):
@@ -75,7 +77,7 @@ class Hooked:
                 if name in empty and isinstance(it, _CONTAINERS):
                     plain[name] = _plain_values(it)
                     it.clear()
-            _shut_in()
+            shut_in()
             try:
                 load()
             except (LookupError, TypeError, AttributeError, AssertionError, ValueError):
@@ -158,11 +160,20 @@ def _is_the_script_s(it: Any) -> bool:
     return hasattr(it, "__dict__") and not (is_data or callable(it) or is_of_library(type(it)))
 
 
-def _shut_in() -> None:
+def shut_in(may_read: bool = False) -> None:
+    """For a fork. Whatever would act outside it raises `PermissionError`, or opens no file."""
+
     def refuse(*unused: object, **more: object) -> None:
         raise PermissionError("a trial load may act only on its own memory")
 
     for name in filter(_COLLECTIVE.match, dir(distributed.ProcessGroup)):
         setattr(distributed.ProcessGroup, name, refuse)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))  # which binds native code too
-    sys.addaudithook(lambda event, _: refuse() if event.startswith(_ACTS_OUTSIDE) else None)
+
+    def audit(event: str, arguments: tuple[Any, ...]) -> None:
+        is_writing = event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC)
+        if is_writing or (event.startswith(_ACTS_OUTSIDE) and event not in _ONLY_READS):
+            refuse()
+
+    limit = resource.RLIMIT_FSIZE if may_read else resource.RLIMIT_NOFILE
+    resource.setrlimit(limit, (0, 0))  # which binds native code too
+    sys.addaudithook(audit)

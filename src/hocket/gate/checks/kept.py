@@ -4,7 +4,7 @@ import io
 import pickle
 import time
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from copy import copy
 from types import FunctionType, SimpleNamespace
 from typing import Any, NamedTuple
@@ -13,8 +13,8 @@ import torch
 from torch import distributed
 
 from hocket.gate.checks.packages import is_of_library
-from hocket.gate.checks.parts import checksum
 from hocket.gate.checks.snapshot import Place, Snapshot, saved_buffers
+from hocket.gate.checks.weights import Sums, copies_of, sums_of, tensors_of
 
 _MISSING = object()
 _CLOCKS = {it.__name__: it for it in (time.time, time.monotonic, time.perf_counter)}
@@ -148,20 +148,18 @@ class Clocks:
             self._began[clock] = min(self._began[clock], value)
 
 
-def own_tensors(model: Any, is_left_out: Callable[[str, Any], bool]) -> dict[str, Any]:
-    """Those that are left out, and buffers that differ from the first rank's, which are saved."""
-    tensors, buffers = _tensors(model), set(map(id, saved_buffers(model)))
-    sums = {name: checksum(it) for name, it in tensors.items() if id(it) in buffers}
+def own_tensors(model: Any, weights: Sums) -> dict[str, Any]:
+    """The trained weights and buffers that differ from the first rank's, which are saved."""
+    buffers = set(map(id, saved_buffers(model)))
+    sums = weights | sums_of(
+        {name: it for name, it in tensors_of(model).items() if id(it) in buffers}
+    )
     first = of_first_rank(sums)
-    return {
-        name: it.detach().to("cpu", copy=True)
-        for name, it in tensors.items()
-        if is_left_out(name, it) or sums.get(name) != first.get(name)
-    }
+    return copies_of(model, {name for name, it in sums.items() if it != first.get(name)})
 
 
 def restore_tensors(model: Any, saved: dict[str, Any]) -> None:
-    for name, it in _tensors(model).items():
+    for name, it in tensors_of(model).items():
         if name in saved:
             it.data.copy_(saved[name])
 
@@ -171,11 +169,6 @@ def of_first_rank(own: Any) -> Any:
     if distributed.is_initialized():
         distributed.broadcast_object_list(found, 0)
     return found[0]
-
-
-def _tensors(model: Any) -> dict[str, Any]:
-    named = *model.named_parameters(), *model.named_buffers()
-    return {name: it for name, it in named if type(it) in (torch.Tensor, torch.nn.Parameter)}
 
 
 def _resolve(place: Place) -> Place:
