@@ -6,7 +6,6 @@ from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.gate.test_by_rank import HOLDER, WHOLE
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -59,12 +58,11 @@ def test_so_do_hooks_that_give_back_as_many_values_but_others(tmp_path):
     assert verdict == "declined" and "Holder.parts gets back fewer" in why
 
 
-@known_bug("a trial load that could open files could also change them")
 def test_and_those_whose_load_needs_a_file(tmp_path):
     case = TAIL | {"load": "open(os.devnull).close(); self.parts = saved"}
-    verdict, _ = judge(tmp_path, lightning(case).replace(*ALONE), [[3]])
-    with the_bug():
-        assert verdict != "wrong"
+    verdict, why = judge(tmp_path, text := lightning(case).replace(*ALONE), [[3]])
+    assert verdict == "declined" and "Holder.parts is loaded by hooks that cannot be tried" in why
+    assert judge(tmp_path / "kept", "keep.append('Holder.parts')\n" + text, [[3]]) == ("exact", "")
 
 
 def test_at_a_forced_end_their_checkpoint_is_marked(tmp_path):

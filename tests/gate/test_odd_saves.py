@@ -123,3 +123,23 @@ crash_at, options = 5, dict(save_steps=4)
         assert "lm_head.original_module.weight is frozen" in job.error
     else:
         assert (job.error, job.attempts) == ("", 3)
+
+
+def test_a_stop_just_before_a_hook_ends_the_epoch_resumes_exactly(tmp_path):
+    hook = "    def on_train_batch_start(self, batch, at): return -1 if at == 2 else None\n"
+    start = "    def on_train_epoch_start("
+    text = script("habits", "Lightning", "", [(start, hook + start)])
+    assert judge(tmp_path, text, [[2], [4]]) == EXACT
+
+
+@both
+def test_an_advised_save_that_fails_is_not_told_as_a_checkpoint(tmp_path, framework):
+    habit = """
+from hocket.gate.stops import Stops
+def full(*unused, **more): raise OSError("No space left on device")
+def tell(stops, *given, usual=Stops._say):
+    usual(stops, *given), print(stops._kept_s, stops._last_save, file=open("told", "a"))
+torch.save, Stops._say = full, tell
+"""
+    assert "No space left" in run(tmp_path, script("habits", framework, habit), advised=True).error
+    assert {*(tmp_path / "told").read_text().split()} == {"0.0", "open", "failed"}

@@ -18,7 +18,6 @@ from tests.gate.attempts import run
 from tests.gate.corpus import read, script
 from tests.gate.test_checked_stops import COUNT
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -91,17 +90,12 @@ def test_a_generator_that_it_seeded_for_each_batch_is_refused_by_name(tmp_path):
     assert not resume(*given, more="harmless.append('train_dataset.rng')\n")[0].error
 
 
-@known_bug("the checkpoint has no trace of it")
 def test_state_that_it_never_noticed_is_not_silently_lost(tmp_path):
-    job, result = resume(tmp_path, "Lightning-queue", "a queue")
-    with the_bug():
-        assert job.error or ends_with(job, result)
-
-
-def test_the_log_says_what_its_checkpoint_may_lack(tmp_path):
-    resume(tmp_path, "Lightning-queue", "a queue")
-    said = (tmp_path / "output").read_text()
-    assert ".seen.queue" in said and "from release 0.2, may lack that" in said
+    error = resume(tmp_path, "Lightning-queue", "a queue")[0].error
+    assert "cannot be resumed exactly" in error and ".seen.queue" in error
+    assert not resume(tmp_path, "Lightning-queue", "a queue", more="harmless.append('seen')\n")[
+        0
+    ].error
 
 
 @pytest.mark.parametrize("framework", ["Lightning", "Trainer"])

@@ -1,5 +1,6 @@
 """`Stops` in real processes, of which each has a fake shim of its own."""
 
+import io
 import os
 import signal
 import socket
@@ -15,6 +16,7 @@ import pytest
 from hocket.gate.saving import SaveSignal
 from hocket.gate.stops import Stops
 from tests.gate.fake_shim import FakeShim
+from tests.installed import needs
 from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
@@ -197,14 +199,77 @@ def shim(monkeypatch):
         yield shim
 
 
-def test_in_a_job_it_sets_no_handler_and_is_registered_until_it_is_closed(shim):
+def test_in_a_job_it_is_registered_until_it_is_closed_and_leaves_no_handler(shim):
     handler, stops = signal.getsignal(signal.SIGTERM), Stops()
-    assert signal.getsignal(signal.SIGTERM) == handler and stops.asked() is None
+    assert stops.asked() is None
     stops.set_objection("x" * 9000)
     shim.wait_for("ready", objection="x" * 512)
     shim.ask()
     stops.close()
     assert shim.said == [] and stops.asked() is None
+    assert signal.getsignal(signal.SIGTERM) == handler
+
+
+def test_in_a_job_it_leaves_the_script_s_own_handler_alone(shim):
+    usual = signal.signal(signal.SIGTERM, print)
+    try:
+        Stops().close()
+        assert signal.getsignal(signal.SIGTERM) is print
+    finally:
+        signal.signal(signal.SIGTERM, usual)
+
+
+def test_in_a_job_an_outer_scheduler_s_sigterm_is_a_request_to_save(job):
+    shims = job.start()
+    for rank in job.ranks:
+        rank.terminate()
+    for shim in shims:
+        ask = shim.ask(force=True)
+        assert shim.wait_for("parked", ask=ask)["last_save"] == "whole"
+    assert job.lines("saves-0") == job.lines("saves-1") and len(job.lines("saves-0")) == 1
+
+
+def test_if_no_shim_asks_it_then_ends_as_the_signal_would(job):
+    shims = job.start()
+    job.ranks[1].terminate()
+    assert all(shim.wait_for("parked")["saved_from_s"] for shim in shims)
+    assert job.ranks[1].wait(60) == 143 and not (job.folder / "published").exists()
+
+
+def test_a_loop_that_is_over_does_not_swallow_the_signal(shim):
+    script = """
+import signal, time
+from hocket.gate import outer_signal, stops
+outer_signal.TO_HEED_S, open_one = 0, stops.Stops()
+signal.raise_signal(signal.SIGTERM), time.sleep(600)
+"""
+    assert subprocess.run([sys.executable, "-c", script], timeout=60).returncode == 143
+
+
+@needs("torch")
+def test_a_loader_s_workers_outlive_that_signal_but_not_their_parent_s(shim):
+    script = """
+import subprocess, torch
+from hocket.gate.stops import Stops
+stops = Stops()
+rows = iter(torch.utils.data.DataLoader(range(99), num_workers=1))
+next(rows), subprocess.run(["sh", "-c", f"kill {rows._workers[0].pid}"], check=True)
+assert [next(rows).item() for _ in range(9)] == [*range(1, 10)]
+rows._workers[0].terminate(), rows._workers[0].join()
+"""
+    assert subprocess.run([sys.executable, "-c", script], timeout=120).returncode == 0
+
+
+def test_a_save_that_fails_is_no_checkpoint_and_survives_a_log_on_a_full_disk(shim, monkeypatch):
+    def save():
+        raise OSError("the disk is full")
+
+    monkeypatch.setenv("HOCKET_SAVE_EVERY_S", "1e-9")
+    with open("/dev/full", "wb", buffering=0) as full, monkeypatch.context() as changed:
+        changed.setattr(sys, "stderr", io.TextIOWrapper(full, write_through=True))
+        (stops := Stops()).save_if_asked(save)
+    shim.wait_for("ready", last_save="failed", kept_s=0)
+    stops.close()
 
 
 def test_a_forked_worker_does_not_keep_its_parent_registered(shim):

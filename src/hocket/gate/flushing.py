@@ -7,10 +7,11 @@ import logging
 import os
 import stat
 import sys
-import traceback
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+from hocket.gate.printing import print_traceback
 
 _FILES = frozenset((io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
 # What these write cannot be read until they are closed. Each may write into those that follow it.
@@ -64,7 +65,7 @@ def close_archives(archives: list[Any]) -> None:
         try:
             each.close()
         except Exception:
-            traceback.print_exc()
+            print_traceback()
     if archives:
         flush_output()  # the files beneath them
 

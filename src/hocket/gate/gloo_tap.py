@@ -9,7 +9,6 @@ import atexit
 import hashlib
 import os
 import signal
-import sys
 import traceback
 import weakref
 from collections.abc import Callable
@@ -26,6 +25,7 @@ from hocket.gate.collectives import Member, Sends
 from hocket.gate.gloo_waiter import Waiter
 from hocket.gate.job_servers import listed
 from hocket.gate.operators import Call
+from hocket.gate.printing import say
 from hocket.gate.rank_places import RankPlaces
 from hocket.gate.tap_file import FOLDER_VARIABLE, Communicator, Transfer
 from hocket.gate.tap_writer import TapWriter, now_us
@@ -85,7 +85,7 @@ class _Tap:
     def give_up(self, error: Exception) -> None:
         _raise_if_the_job_s(error)
         self._world = None
-        print(f"hocket: this process is not tapped: {error!r}", file=sys.stderr)
+        say(f"this process is not tapped: {error!r}")
 
     def _watch(self, call: Call) -> Callable[[Any], None] | None:
         if not (self._world and self._writer):

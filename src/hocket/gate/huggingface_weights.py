@@ -5,6 +5,7 @@ active adapters. So all that is trained beside adapters is stored here, and load
 For other models, a trial load at the first save shows what must be stored.
 """
 
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -95,13 +96,15 @@ def try_load(trainer: Any, folder: Path, saved: dict[str, Any]) -> tuple[list[st
         before = kinds()
         for name in saved["weights"]:
             tensors[name].data.fill_(3)
+        for stream in 1, 2:  # the fork's copies of log files cannot be written
+            os.dup2(os.open(os.devnull, os.O_WRONLY), stream)
         shut_in(may_read=True)
         try:
             trainer._load_from_checkpoint(str(folder))
             load_weights(trainer, folder, saved)
-        except PermissionError:
-            return [], ""
         except Exception as error:
+            if isinstance(error.__cause__ or error, OSError):  # which may be the fork's fault
+                return [], ""
             return [], f"the Trainer's load fails with {error!r:.200}"
         if others := before ^ kinds():
             return [], f"the Trainer's load retypes, freezes or thaws model.{min(dict(others))}"

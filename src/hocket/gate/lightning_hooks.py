@@ -22,7 +22,7 @@ import torch
 from torch.distributed import distributed_c10d
 
 from hocket.gate import own_parts
-from hocket.gate.checks.hooked import LOSSY, Digest, Hooked, digest
+from hocket.gate.checks.hooked import Digest, Hooked, digest
 from hocket.gate.checks.kept import of_first_rank
 from hocket.gate.checks.stopper import any_rank, together
 from hocket.gate.checks.watch import Objections
@@ -63,14 +63,14 @@ class Dump:
         any_differs = any_rank(differs)
         is_for_one_load = any_rank(has_talked or _lacks(self._parts, first_filled - filled))
         is_tried = not (is_for_one_load or (any_differs and is_first_s_meant))
-        lost = hooked.lost_by(self._prepare_load, empty) if is_tried else []
+        lost = hooked.lost_by(self._prepare_load, empty) if is_tried else {}
         if any_differs and any_rank(not is_tried or (differs and lost is None)):
             values = hooked.digest()
             are_alike = not any_rank(values != of_first_rank(values) or values is None)
             return {} if are_alike else {FIRST_RANK: _IN_DOUBT}
         if any_differs:
             together(self._pack, differs, first_marks)
-        return dict.fromkeys(lost or (), LOSSY)
+        return lost or {}
 
     def _pack(self, differs: bool, first_marks: list[str]) -> None:
         if differs:

@@ -17,10 +17,10 @@ own signal.
 
 import atexit
 import os
-import sys
 import time
 from collections.abc import Callable
 
+from hocket.gate.printing import say
 from hocket.gate.shim_socket import connect
 from hocket.gate.warning_signal import SIGNAL_VARIABLE, WarningSignal, in_main_thread
 
@@ -70,7 +70,7 @@ class SaveSignal:
         own = self._signal
         if own.has_come or not self._has_agreed or not own.is_caught:
             return
-        print(f"hocket: waiting for this server's own {own.number.name}", file=sys.stderr)
+        say(f"waiting for this server's own {own.number.name}")
         deadline_s = time.monotonic() + LONGEST_WAIT_S
         while not own.has_come and time.monotonic() < deadline_s:
             time.sleep(0.05)

@@ -7,10 +7,11 @@ import json
 import os
 import select
 import socket
-import sys
 import time
 import weakref
 from contextlib import suppress
+
+from hocket.gate.printing import say
 
 SOCKET_VARIABLE = "HOCKET_STOPS"
 MOST_LETTERS = 512  # of a text in a message
@@ -72,9 +73,7 @@ def connect() -> ShimSocket | None:
     try:
         return ShimSocket(path)
     except OSError as error:
-        print(
-            f"hocket: only a signal can ask this process to save: {path}: {error}", file=sys.stderr
-        )
+        say(f"only a signal can ask this process to save: {path}: {error}")
         return None
 
 

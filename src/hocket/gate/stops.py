@@ -11,24 +11,24 @@ end of training. `hocket.gate.pytorch_saving` has the form for PyTorch.
 
 They also save, and train on, as often as Hocket advises: see `hocket.gate.save_timer`.
 
-In a job no signal handler is set. Outside Hocket, SIGTERM asks for the save, and the processes then
-exit with 143.
+SIGTERM asks for the save too, and the processes then exit with 143. In a job see `outer_signal`.
 """
 
 import gc
 import math
 import os
-import sys
+import signal
 import threading
 import time
-import traceback
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple, NoReturn
 
 from hocket.gate.flushing import close_archives, find_archives, flush_output
+from hocket.gate.outer_signal import OuterSignal, Stage
 from hocket.gate.pace import Pace
+from hocket.gate.printing import print_traceback, say
 from hocket.gate.save_timer import SaveTimer
 from hocket.gate.saving import AnyOf, collective
 from hocket.gate.shim_socket import ShimSocket, connect
@@ -89,7 +89,7 @@ class Stops:
         self._last_save = ""  # or "open", "failed" or "whole"; only a whole one is copied
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
-        self._signal = WarningSignal()
+        self._has_seen_the_signal = False
         self._thread = threading.get_ident()  # that used it last
         self._register()
         _made.append(weakref.ref(self, _made.remove))
@@ -109,7 +109,8 @@ class Stops:
             began_s = time.monotonic()
             with self.saving():
                 has_failed = self._has_any_failed(_failure_of(save))  # so each measures the slowest
-                self._last_save = "failed" if has_failed else "whole"
+                if has_failed:
+                    self.note_failed_save()
             if not has_failed and self.asked_during_save(began_s):
                 self.park()
 
@@ -139,6 +140,10 @@ class Stops:
         self._timer.restart()
         self._kept_s, self._last_save = time.monotonic(), "whole"
         self._say(*self._said[:3])
+
+    def note_failed_save(self) -> None:
+        """Within `saving`, if no checkpoint comes of it, and yet no error is raised."""
+        self._last_save = "failed"
 
     def note_steps_left(self, steps: float) -> None:
         """Lets Hocket plan for the job's end. Call it after each step, at least in rank 0.
@@ -183,13 +188,13 @@ class Stops:
         if self._pid != os.getpid() and not self._is_closed:
             self._register()  # this fork trains
         self._thread = threading.get_ident()
-        is_asked = force = self._signal.has_come
+        is_asked = force = self._has_seen_the_signal = self._signal.has_come
         if shim := self._shim:
             shim.receive()
             if not shim.ask and self._said[0] == "failed":
                 self._say("ready")
-            is_asked, self._seen_ask = shim.ask not in (0, self._seen_ask), shim.ask
-            force = is_asked and shim.force
+            is_new, self._seen_ask = shim.ask not in (0, self._seen_ask), shim.ask
+            is_asked, force = is_asked or is_new, force or (is_new and shim.force)
         if not self._any_of(is_asked or is_due):
             return None, False
         if not self._any_of(is_asked):
@@ -197,6 +202,8 @@ class Stops:
         self._is_forced = bool(self._any_of(force))
         due_s, now_s = shim.due_s if shim and shim.ask else 0.0, time.monotonic()
         self._again_by_s = now_s + (due_s - now_s) * SHARE_FOR_A_TRY if due_s else math.inf
+        if self._is_forced and shim and not shim.ask:  # it will look at the checkpoint only later
+            self._saved_from_s = now_s
         self._last_save = "open"
         self._say(*self._said[:3])
         return Ask(self._is_forced, due_s), False
@@ -263,7 +270,7 @@ class Stops:
         self._is_closed = True
         if self._shim:
             self._shim.close()
-        elif self._signal.is_caught and in_main_thread():
+        if self._signal.is_caught and in_main_thread():
             self._signal.release()
 
     def _refuse_another(self) -> None:
@@ -281,9 +288,19 @@ class Stops:
 
     def _register(self) -> None:
         self._pid, self._shim, self._said = os.getpid(), connect(), _Said("")
-        self._say("ready")
-        if not self._shim and in_main_thread():
+        self._signal = (
+            OuterSignal(self._stage, _close_files_and_leave) if self._shim else WarningSignal()
+        )
+        if in_main_thread():
             self._signal.catch()
+        self._say("ready")
+
+    def _stage(self) -> Stage:
+        if self._is_saving or (self._shim and self._shim.ask):
+            return "saving"
+        if not self._has_seen_the_signal:
+            return "unseen"
+        return "saved" if self._is_closed or self._said.state != "ready" else "saving"
 
     def _say(self, state: str, ask: int = 0, error: str = "", stranded: bool = False) -> None:
         of_saves = self._is_saving, self._timer.stall_s, self._saved_from_s
@@ -305,7 +322,7 @@ class Stops:
         def answer() -> bool:
             self._hear_while_parked(shim)
             self._say("parked", shim.ask)
-            return shim.ask > 0
+            return shim.ask > 0 or self._has_seen_the_signal
 
         def answer_meanwhile() -> None:
             while not is_over.wait(PARKED_POLL_S):
@@ -347,17 +364,21 @@ def _failure_of(save: Callable[[], object]) -> str:
     try:
         save()
     except Exception as error:
-        traceback.print_exc()
+        print_traceback()
         return f"its save raised {type(error).__name__}: {error}; the job's log has more"
     return ""
 
 
 def _crash(failure: str) -> None:
-    with suppress(Exception):  # the disk that failed the save may hold the log
-        print(f"hocket: the other processes never left their save, and {failure}", file=sys.stderr)
+    say(f"the other processes never left their save, and {failure}")
+    _close_files_and_leave(1)
+
+
+def _close_files_and_leave(code: int = 128 + signal.SIGTERM) -> None:
+    with suppress(Exception):
         flush_output()
         close_archives(find_archives())
-    leave(1)
+    leave(code)
 
 
 def leave(code: int) -> NoReturn:

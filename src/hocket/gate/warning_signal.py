@@ -8,9 +8,9 @@ SIGNAL_VARIABLE = "HOCKET_SIGNAL"
 
 
 class WarningSignal:
-    def __init__(self) -> None:
-        """Outside Hocket it is SIGTERM."""
-        self.number = signal.Signals[os.environ.get(SIGNAL_VARIABLE, "SIGTERM")]
+    def __init__(self, number: signal.Signals | None = None) -> None:
+        """By default it is the job's, and outside Hocket SIGTERM."""
+        self.number = number or signal.Signals[os.environ.get(SIGNAL_VARIABLE, "SIGTERM")]
         self.has_come = False
         self._earlier_handler = signal.getsignal(self.number)
 

@@ -22,6 +22,10 @@ from hocket.gate.checks.parts import checksum
 from hocket.gate.checks.snapshot import bookkeeping_of
 
 LOSSY = "gets back fewer of its values than it had; save all, or name it in `keep` or `harmless`"
+UNTRIED = (
+    "is loaded by hooks that cannot be tried, as they need a file, another rank or a GPU; name it "
+    "in `keep`, or in `harmless` if they restore all of it"
+)
 
 _CONTAINERS = list, deque, set, dict
 _COLLECTIVE = re.compile("_?(all|barrier|broadcast|gather|monitored|reduce|scatter|send|recv)")
@@ -63,11 +67,12 @@ class Hooked:
 
     def lost_by(
         self, prepare: Callable[[], Callable[[], None]], empty: set[str]
-    ) -> list[str] | None:
-        """Those that lose values in a trial load, or None if that finds fault with its input.
+    ) -> dict[str, str] | None:
+        """Those that may lose values in a load, and why. None if a trial finds fault with its input.
 
         `prepare` gives the load, and `empty` names what a new attempt begins with empty. The trial
-        runs in a fork, and shows nothing if it needs a file, another rank or an accelerator.
+        runs in a fork. If it needs a file, another rank or an accelerator, all that have several
+        values are in doubt.
         """
 
         def trial() -> list[str] | str:
@@ -88,8 +93,9 @@ class Hooked:
                 if size(it) < before.get(name, 0) or _lacks_some_of(plain.get(name), it)
             ]
 
-        found = in_a_fork(trial) or []
-        return None if found == "failed" else list(found)
+        if (found := in_a_fork(trial)) is None:
+            return {name: UNTRIED for name, it in self.values().items() if size(it) > 1}
+        return None if found == "failed" else dict.fromkeys(found, LOSSY)
 
 
 def digest(value: Any) -> Digest:

@@ -44,6 +44,10 @@ class Replay:
             if (record := json.loads(file.read_text()))["token"] == token:
                 self.expected = record
 
+    @property
+    def has_begun(self) -> bool:
+        return bool(self._found["inputs"])
+
     def begin(self, batch: Any, is_first_rank: bool, is_repeatable: bool) -> None:
         """Only the first rank's buffers are saved. Data may be random beyond any seed."""
         model, groups = self._model, [it for each in self._optimizers for it in each.param_groups]

@@ -8,7 +8,6 @@ An attribute that neither training nor the load has changed is each attempt's ow
 """
 
 import pickle
-import sys
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Collection
@@ -20,6 +19,7 @@ from hocket.gate.checks.snapshot import Snapshot
 from hocket.gate.old_formats.by_rank.matching import Links, Matching
 from hocket.gate.old_formats.by_rank.outlines import load_outline
 from hocket.gate.old_formats.by_rank.places import Owners, Place, Places
+from hocket.gate.printing import say
 
 _Plain = dict[str, int]  # the checksums of an object's numbers, strings and paths
 
@@ -70,10 +70,9 @@ def restore(watch: Any, state: dict[str, Any], made: Made | None) -> None:
     resume.match_own(own, state["lasting"], state["plain"])
     lost = [name for name, it in own.items() if not resume.put_back(name, it, made)]
     if lost := lost + resume.still_the_first_s(state["plain"], state["first_plain"]):
-        print(
-            f"hocket: this rank now has the first rank's {', '.join(lost[:8])}, and not its own, "
-            "which release 0.4 did not save",
-            file=sys.stderr,
+        say(
+            f"this rank now has the first rank's {', '.join(lost[:8])}, and not its own, "
+            "which release 0.4 did not save"
         )
 
 

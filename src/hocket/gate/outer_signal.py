@@ -1,0 +1,76 @@
+"""In a job, takes SIGTERM for a request to save. Standard library only.
+
+Hocket sends none to a trainer that uses `Stops`. But an outer scheduler or a shutdown signals every
+process at once, and the trainer must live until its shim, which has had the signal too, asks it.
+If no shim does, the signal came from somebody else, and the process ends after its save.
+"""
+
+import os
+import signal
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from typing import Literal
+
+from hocket.gate.warning_signal import WarningSignal
+
+TO_HEED_S = 60.0  # for the loop to see the signal; it may be over
+TO_BE_ASKED_S = 5.0  # after the save
+_POLL_S = 0.05
+_LOADER = "torch.utils.data.dataloader"
+
+Stage = Literal["unseen", "saving", "saved"]  # the second also while its shim is asking
+
+
+class OuterSignal(WarningSignal):
+    def __init__(self, stage: Callable[[], Stage], leave: Callable[[], object]) -> None:
+        super().__init__(signal.SIGTERM)
+        self._stage, self._leave = stage, leave
+
+    def catch(self) -> None:
+        """Unless the script has its own way with it."""
+        if signal.getsignal(self.number) == signal.SIG_DFL:
+            super().catch()
+
+    def _note(self, *_: object) -> None:
+        if not self.has_come:
+            self.has_come = True
+            threading.Thread(target=self._see_to_the_end, daemon=True).start()
+
+    def _see_to_the_end(self) -> None:
+        stage, since_s = "unseen", time.monotonic()
+        limits_s = {"unseen": TO_HEED_S, "saved": TO_BE_ASKED_S}
+        while stage == "saving" or time.monotonic() < since_s + limits_s[stage]:
+            time.sleep(_POLL_S)
+            if (now := self._stage()) != stage:
+                stage, since_s = now, time.monotonic()
+        self._leave()
+
+
+# PyTorch raises in the trainer as soon as a loader's worker dies, and gives each a handler of its
+# own. So a worker keeps the signal blocked, and a thread heeds only the one from its parent.
+_forking = threading.local()
+
+
+def _before_fork() -> None:
+    owner = getattr(signal.getsignal(signal.SIGTERM), "__self__", None)
+    frames = traceback.walk_stack(sys._getframe()) if isinstance(owner, OuterSignal) else ()
+    _forking.is_a_worker = any(it.f_globals.get("__name__") == _LOADER for it, _ in frames)
+    _forking.parent = os.getpid()
+
+
+def _in_child() -> None:
+    if _forking.is_a_worker:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        threading.Thread(target=_leave_when_told, args=[_forking.parent], daemon=True).start()
+
+
+def _leave_when_told(parent: int) -> None:
+    while signal.sigwaitinfo([signal.SIGTERM]).si_pid != parent:
+        pass
+    os._exit(0)
+
+
+os.register_at_fork(before=_before_fork, after_in_child=_in_child)
