@@ -303,8 +303,11 @@ def at_epoch_end(model): SETTINGS["scale"] /= 2
 
 
 def test_the_trainer_s_own_checkpoint_is_refused_by_name_if_it_lacks_state(tmp_path):
-    job = run(tmp_path, script("habits", "Trainer", CRASH + "options.update(save_steps=4)"))
-    assert "harmless=['__main__.SETTINGS.scale']" in job.error
+    text = script("habits", "Trainer", CRASH + "options.update(save_steps=4)")
+    run(tmp_path, text, most_attempts=1)
+    assert "harmless=['__main__.SETTINGS.scale']" in run(tmp_path, text).error
+    job, whole = run(tmp_path / "cut", text), run(tmp_path / "whole", text, crashes=False)
+    assert (job.error, job.results) == ("", whole.results)  # a later attempt passes over it
 
 
 @pytest.mark.parametrize("names", ["", "keep += ['SETTINGS']"])

@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -265,7 +266,7 @@ def test_a_save_that_fails_is_no_checkpoint_and_survives_a_log_on_a_full_disk(sh
         raise OSError("the disk is full")
 
     monkeypatch.setenv("HOCKET_SAVE_EVERY_S", "1e-9")
-    with open("/dev/full", "wb", buffering=0) as full, monkeypatch.context() as changed:
+    with Path("/dev/full").open("wb", buffering=0) as full, monkeypatch.context() as changed:
         changed.setattr(sys, "stderr", io.TextIOWrapper(full, write_through=True))
         (stops := Stops()).save_if_asked(save)
     shim.wait_for("ready", last_save="failed", kept_s=0)

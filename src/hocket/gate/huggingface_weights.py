@@ -7,6 +7,7 @@ For other models, a trial load at the first save shows what must be stored.
 
 import os
 from collections.abc import Callable
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 
@@ -98,6 +99,8 @@ def try_load(trainer: Any, folder: Path, saved: dict[str, Any]) -> tuple[list[st
             tensors[name].data.fill_(3)
         for stream in 1, 2:  # the fork's copies of log files cannot be written
             os.dup2(os.open(os.devnull, os.O_WRONLY), stream)
+        lock = import_module("tqdm.std").TqdmDefaultWriteLock  # the parent would wait for it
+        lock.acquire = lock.release = lambda *unused: None
         shut_in(may_read=True)
         try:
             trainer._load_from_checkpoint(str(folder))

@@ -9,6 +9,7 @@ LETTERS = "jJxuAaNnts%"
 NO_INDEX = 4294967294  # what Slurm gives for %a outside an array
 
 _FIELD = re.compile(r"%([0-9]{0,2})(.?)")
+_OF_A_JOB = re.compile(r"%[0-9]{0,2}[jJxuAa%]")  # which are alike on all its servers
 
 
 def check(pattern: str) -> None:
@@ -35,6 +36,15 @@ def values_of(
         "s": "batch",
         "%": "%",
     }
+
+
+def expand_checkpoint(path: str, values: Mapping[str, object]) -> str:
+    """Any other % is part of the name."""
+    return _OF_A_JOB.sub(lambda field: expand(field[0], values), path)
+
+
+def tells_elements_apart(checkpoint: str) -> bool:
+    return any(field[-1] in "ajJ" for field in _OF_A_JOB.findall(checkpoint))
 
 
 def expand(pattern: str, values: Mapping[str, object]) -> str:

@@ -190,6 +190,7 @@ class Launch(Struct, frozen=True, gc=False):
     submission: bytes = b""  # sealed, and kept with that; what the job needs to run again
     tap: Tap | None = None
     parts: tuple[PlacedPart, ...] = ()  # those of its set that have a place, with its own
+    evicted: bool = False  # with `stop`: it gives way, and will run again
 
     @property
     def places(self) -> tuple[int, ...]:

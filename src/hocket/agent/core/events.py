@@ -275,6 +275,7 @@ class StopTask(Struct, frozen=True):
     task: TaskId
     why: str
     save: bool = False  # give it time to write a checkpoint
+    is_evicted: bool = False
 
 
 class ForgetTask(Struct, frozen=True):

@@ -517,7 +517,7 @@ class AgentState:
             if task.meeting and not launch:
                 yield GiveUpOnPeers(name)
             why = "the scheduler says so" if launch else "it is an orphan"
-            yield StopTask(name, why, save)
+            yield StopTask(name, why, save, bool(launch and launch.evicted))
 
     def _propose(self, name: TaskId, task: _Task, launch: Launch | None) -> Iterator[Instruction]:
         """Passes on the trainer's name and the proposed stop, where they have changed."""

@@ -72,7 +72,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
 from hocket.agent.shim.orders import Json, Orders, TaskLimits
-from hocket.agent.shim.signals import BEGIN, GIVE_UP, SAVE, STOP
+from hocket.agent.shim.signals import BEGIN, EVICTED, GIVE_UP, SAVE, STOP
 from hocket.agent.shim.stop_orders import NEWS
 from hocket.agent.shim.stopwatch import boot_s
 from hocket.agent.shim.tags import remove_channel, remove_channels
@@ -237,8 +237,10 @@ class ProcessRunner:
                 self._do(self._keep_ticket, self._tasks[name], ticket)
             case NameTrainer() | ListParts() | SetTimeLimit() | PrepareStop() | CallOffStop():
                 self._tasks[instruction.task].stops.exchange(**_as_wanted(instruction))
-            case StopTask(name, why, save):
+            case StopTask(name, why, save, is_evicted):
                 log.info("Stopping %s, because %s.", name, why)
+                if is_evicted and (shim := self._tasks[name].shim):
+                    shim.send(EVICTED)
                 self._do(self._stop, self._tasks[name], SAVE if save else STOP)
             case ForgetTask(name, kept) if name in self._tasks:
                 self._tasks[name].kept_end = kept

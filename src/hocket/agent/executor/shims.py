@@ -40,7 +40,7 @@ from hocket.agent.shim.orders import (
 from hocket.agent.shim.outcome import SO_FAR
 from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.shm import lend, new_tmpfs
-from hocket.agent.shim.signals import BEGIN, GIVE_UP, SIGNALS
+from hocket.agent.shim.signals import BEGIN, EVICTED, GIVE_UP, SIGNALS
 from hocket.agent.shim.tags import (
     TASK_FILES,
     file_path,
@@ -226,7 +226,7 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
         [sys.executable, *_ARGUMENTS, str(tag)],
         {**os.environ, "PYTHONPATH": f"/proc/self/fd/{CODE}"},
         files,
-        blocked_signals=(*SIGNALS, BEGIN, GIVE_UP),
+        blocked_signals=(*SIGNALS, BEGIN, GIVE_UP, EVICTED),
     )
     try:
         return pid, linux.pidfd_open(pid)

@@ -103,6 +103,7 @@ class Orders(TypedDict):
     awaits_peers: bool  # its processes start only once all those are there
     enter_network: list[str]  # a command that enters the network in which they are
     checkpoint: str | None  # an absolute path that a save must change
+    shares_checkpoint: bool  # with the other elements of its array
 
 
 def entry_of(orders: Orders, tag: int) -> LaunchEntry:

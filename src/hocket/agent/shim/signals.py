@@ -5,6 +5,7 @@ outcome whether it saved. SIGTERM, which a shutdown sends, is like STOP, but the
 lost however well it exits, and the shim does not linger.
 BEGIN: every server of the job has its shim, so its processes may start; see `peers`.
 GIVE_UP: any shim that the job still lacks will never come, and no word of a silent one.
+EVICTED: it precedes a STOP after which the job will run again; see `evictions`.
 """
 
 import os
@@ -16,6 +17,7 @@ STOP = signal.SIGUSR1
 SAVE = signal.SIGUSR2
 BEGIN = signal.SIGURG
 GIVE_UP = signal.SIGWINCH
+EVICTED = signal.SIGXFSZ  # which Python ignores, and so does a shim of release 0.5
 SIGNALS = (signal.SIGCHLD, STOP, SAVE, signal.SIGTERM)
 
 _taken: set[int] = set()
@@ -39,6 +41,10 @@ def orders_so_far() -> set[int]:
 
 def is_shutting_down() -> bool:
     return signal.SIGTERM in orders_so_far()
+
+
+def is_evicted() -> bool:
+    return EVICTED in signal.sigpending()
 
 
 def has_given_up() -> bool:

@@ -68,7 +68,7 @@ class Hooked:
     def lost_by(
         self, prepare: Callable[[], Callable[[], None]], empty: set[str]
     ) -> dict[str, str] | None:
-        """Those that may lose values in a load, and why. None if a trial finds fault with its input.
+        """Those that a load may cut short, and why. None if a trial finds fault with its input.
 
         `prepare` gives the load, and `empty` names what a new attempt begins with empty. The trial
         runs in a fork. If it needs a file, another rank or an accelerator, all that have several
@@ -124,7 +124,9 @@ def digest(value: Any) -> Digest:
 def size(value: Any) -> int:
     """How many values it holds, in containers, arrays and the script's own objects."""
     arrays = _arrays()
-    return sum(torch.Size(it.shape).numel() if isinstance(it, arrays) else 1 for it in _in(value))
+    return sum(
+        torch.Size(it.shape).numel() if isinstance(it, arrays) else 1 for it in values_in(value)
+    )
 
 
 def _arrays() -> tuple[Any, ...]:
@@ -133,7 +135,7 @@ def _arrays() -> tuple[Any, ...]:
 
 def _plain_values(value: Any) -> Counter[Any] | None:
     """None if it has others, such as tensors, to which a load may rightly convert them."""
-    found = list(_in(value))
+    found = list(values_in(value))
     is_plain = all(type(it) in (int, float, bool, str, bytes, type(None)) for it in found)
     return Counter(it for it in found if it == it) if is_plain else None  # NaN equals nothing
 
@@ -143,7 +145,7 @@ def _lacks_some_of(before: Counter[Any] | None, value: Any) -> bool:
     return bool(before and after is not None and before - after)
 
 
-def _in(value: Any) -> Iterator[Any]:
+def values_in(value: Any) -> Iterator[Any]:
     seen, due = set(), [value]
     while due:
         it = due.pop()

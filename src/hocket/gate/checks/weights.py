@@ -4,8 +4,8 @@ from collections.abc import Collection
 from typing import Any
 
 import torch
-from torch.utils._pytree import tree_leaves
 
+from hocket.gate.checks.hooked import values_in
 from hocket.gate.checks.parts import checksum
 
 Sums = dict[str, tuple[str, str, int]]  # by name: the type and shape, the device, and the checksum
@@ -46,7 +46,7 @@ def missing_from(checkpoint: Any, sums: Sums, model: Any) -> list[str]:
         return it.data_ptr() if it.layout == torch.strided else None, it.dtype, it.shape
 
     plain = torch.Tensor, torch.nn.Parameter
-    held = {identity(it) for it in tree_leaves(checkpoint) if type(it) in plain}
+    held = {identity(it) for it in values_in(checkpoint) if type(it) in plain}
     tensors = tensors_of(model)
     return [name for name in sums.keys() & tensors.keys() if identity(tensors[name]) not in held]
 

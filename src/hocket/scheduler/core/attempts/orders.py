@@ -23,6 +23,7 @@ class Orders(NamedTuple):
     too_late: bool  # for a task to begin, though the job is not stopping
     command_ended: bool  # it runs once, so the other tasks are to end too
     save: bool
+    evicted: bool
     all_held: bool
     has_lost_peers: bool
     stop_orders: int  # how many its ticket has
@@ -39,6 +40,7 @@ def orders_of(job: Job) -> Orders:
         too_late=attempt.too_late and job.state == "starting",
         command_ended=job.spec.runs_once and rows[0].phase == "gone",
         save=save,
+        evicted=job.state == "stopping" and job.stop_cause == "eviction",
         all_held=bool(rows.held) and not awaits_a_hold,
         has_lost_peers=bool(attempt.lost_peers),
         stop_orders=len(attempt.orders),

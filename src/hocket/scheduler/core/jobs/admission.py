@@ -17,6 +17,7 @@ from hocket.model import size_range, words
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.arrays import parse_array
 from hocket.model.batch import KILL_WAIT_S
+from hocket.model.file_patterns import tells_elements_apart
 from hocket.model.job_control import JobUpdate
 from hocket.model.launchers import READ_VARIABLE
 from hocket.model.other_jobs import MEETS_VARIABLE
@@ -133,7 +134,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     dependencies.begin(state, state.jobs[job.id], command.recalled)
     of_name = "It is held for an operator, since a restore may have forgotten a running namesake."
     notices = [calendar.notice(state, job), of_name * for_its_name, of_cores, of_set]
-    notices += _of_quota(state, job), _of_saving(spec)
+    notices += _of_quota(state, job), _of_saving(spec), _of_sharing(spec)
     return Acknowledgement(job_id, False, spare_slots, for_its_key, " ".join(filter(None, notices)))
 
 
@@ -183,6 +184,12 @@ def _of_saving(spec: JobSpec) -> str:
     if not (spec.stoppable and spec.time_to_save_s < spec.save_limit_s):
         return ""
     return f"It borrows, so it has only its --grace of {words.duration(spec.grace_s)} to save."
+
+
+def _of_sharing(spec: JobSpec) -> str:
+    if not (spec.array and spec.checkpoint) or tells_elements_apart(spec.checkpoint):
+        return ""
+    return "Its elements share one --checkpoint, so only `save_if_asked` can prove a save; add %a."
 
 
 def _of_quota(state: State, job: Job) -> str:

@@ -110,6 +110,7 @@ def _launch(job: Job, cluster: Cluster, spec: JobSpec, orders: Orders) -> Launch
         flows_seen=cluster.flows_seen,
         proposed_stop=orders.proposed_stop,
         save=orders.save,
+        evicted=orders.evicted,
         spare_slots=job.spare_slots,
         lost_peers=attempt.lost_peers[:MAX_LOST_PEERS],
         all_held=orders.all_held,
