@@ -6,6 +6,7 @@ from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.gate.test_by_rank import HOLDER, WHOLE
 from tests.installed import needs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -144,3 +145,12 @@ def after(model): return usual.recent
 def test_hooks_that_change_the_form_of_values_decline_nothing(tmp_path):
     text = script("habits", "Lightning", SOUND)
     assert judge(tmp_path, text, [[3, 5]], ranks=2) == ("exact", "")
+
+
+@known_bug("a load may rightly convert objects, so only their number is compared")
+def test_hooks_that_give_back_as_many_objects_but_others_decline(tmp_path):
+    case = TAIL | {"step": "holder.parts.append(torch.ones(()))", "save": "len(self.parts)"}
+    case["load"] = "self.parts = [torch.zeros(())] * saved"
+    verdict, _ = judge(tmp_path, lightning(case).replace(*ALONE), [[3]])
+    with the_bug():
+        assert verdict != "wrong"
