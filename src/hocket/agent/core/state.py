@@ -454,7 +454,9 @@ class AgentState:
             elif not self.hooks.has_passed(name):
                 yield from self.hooks.prepare(name, launch) if self._has_room(launch) else ()
             elif self._has_room(launch):
-                if not (self._is_admitted(launch) or self.hooks.is_clearing):
+                if _is_alone(launch) and self.hooks.is_clearing:  # no peer waits for it
+                    continue
+                if not self._is_admitted(launch):
                     ramp_up.admit(name)
                 if launch.standby or not self._is_admitted(launch):
                     continue
