@@ -76,6 +76,14 @@ class _Trainer:
     unfinished: bytes = b""  # line
 
 
+def _wake_after(wait_s: float) -> float:
+    """Returns when that is. News that is held back until then may be the trainer's last."""
+    due_s, timer = time.monotonic() + wait_s, threading.Timer(wait_s, wake_main_thread)
+    timer.daemon = True
+    timer.start()
+    return due_s
+
+
 class Trainers:
     def __init__(self) -> None:
         self.has_news, self.save_limit_s = False, 0.0
@@ -140,7 +148,7 @@ class Trainers:
         with self._lock:
             said_s = max((it.said.ends_s for it in self._trainers.values() if it.said), default=0.0)
         if said_s not in (0.0, self._ends_s) and time.monotonic() >= self._next_end_news_s:
-            self._ends_s, self._next_end_news_s = said_s, time.monotonic() + END_NEWS_S
+            self._ends_s, self._next_end_news_s = said_s, _wake_after(END_NEWS_S)
         return self._ends_s
 
     def kept_s(self) -> float:
@@ -148,7 +156,7 @@ class Trainers:
         with self._lock:
             said_s = max((it.said.kept_s for it in self._trainers.values() if it.said), default=0.0)
         if self._kept_s < said_s <= time.monotonic() >= self._next_save_news_s:
-            self._kept_s, self._next_save_news_s = said_s, time.monotonic() + SAVE_NEWS_S
+            self._kept_s, self._next_save_news_s = said_s, _wake_after(SAVE_NEWS_S)
         return self._kept_s
 
     def answer_of(self, pid: int) -> Registration | None:
