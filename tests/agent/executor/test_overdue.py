@@ -52,6 +52,18 @@ def test_the_newest_limit_counts_from_the_beginning():
     assert deadline.exit().cause == "time_limit"
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_limit_that_its_shim_knows_to_be_void_ends_nothing(is_cancelled):
+    def shim(_):
+        if deadline.is_due:
+            deadline.hear_shim(0.0, limit_version=2)
+
+    deadline = deadline_of(100)
+    if is_cancelled:
+        deadline.tell_to_end(may_save=False)
+    assert bool(overdue_at(deadline, shim)) == is_cancelled
+
+
 def test_no_limit_runs_while_it_awaits_its_peers_or_the_scheduler_has_named_none():
     assert overdue_at(deadline_of(100, began_s=math.inf)) is None
     assert overdue_at(Deadline(began_s=0.0)) is None
@@ -87,6 +99,13 @@ def test_a_task_ends_at_its_limit_though_its_shim_stands_still(unstarted, schedu
     scheduler.desire(launch(command=job.spec.command, grace_s=2, time_limit_s=1, limit_version=2))
     assert scheduler.exit_of("1").cause == "time_limit"
     assert all(map(has_ended, processes))
+
+
+def test_a_shim_that_is_only_paused_is_woken_and_tells_of_a_success(unstarted, scheduler):
+    unstarted.start(scheduler)
+    command = "sh", "-c", "kill -STOP $PPID"
+    scheduler.desire(launch(command=command, grace_s=600, time_limit_s=5))
+    assert scheduler.exit_of("1").is_success
 
 
 def test_a_cancelled_task_ends_though_it_halts_its_shim(unstarted, scheduler):

@@ -116,6 +116,7 @@ def test_the_script_is_told_only_of_a_part_that_it_is_to_outlive():
     site = running(HOUR, MINUTE, HOUR, HOUR)
     site.report(1, "2", OUT_OF_TIME)
     assert listed(site) == [0, 2, 3]
+    site.wait(3600)
     site.report(2, "3", OUT_OF_TIME)
     assert listed(site) == []
     site.do(commands.Update("1", "admin", JobUpdate(time_limit_s=7200.0), is_of_one_part=True))
@@ -123,6 +124,14 @@ def test_the_script_is_told_only_of_a_part_that_it_is_to_outlive():
     site.do(commands.Cancel("1", "alice"))
     site.report(3, "4", TOLD)
     assert listed(site) == []
+
+
+def test_so_it_is_of_one_that_missed_an_extension_or_was_given_it_too_late():
+    site = running(MINUTE, MINUTE, MINUTE)
+    site.do(commands.Update("1", "admin", JobUpdate(time_limit_s=3600.0)))
+    site.wait(60)
+    site.report(1, "2", OUT_OF_TIME)
+    assert listed(site) == [0, 2]
 
 
 def _anything(site, random):

@@ -300,3 +300,15 @@ def test_what_a_fence_has_booked_does_not_fall_when_the_true_end_comes(site):
     booked_s = site.charged_s()
     site.hear(0)
     assert site.state_of(job) == "succeeded" and site.charged_s() == booked_s > 8 * 10
+
+
+@pytest.mark.parametrize("backed_up", ["waiting", "running"])
+@pytest.mark.parametrize("may_run_again", [False, True])
+def test_a_forgotten_failure_is_final_only_if_no_fault_could_excuse_it(
+    site, backed_up, may_run_again
+):
+    spec = replace(ONE, stoppable=True, checkpoint="/saves") if may_run_again else ONE
+    job, backup = begin(site, spec, backed_up, 0)
+    site.end(job, CRASH)
+    site.restore(backup)
+    assert site.state_of(job) == ("held" if may_run_again else "failed")

@@ -57,6 +57,14 @@ def test_a_running_job_goes_on_but_does_not_start_again(team: Driver) -> None:
     assert team.state_of(job) == "held"
 
 
+def test_joining_a_tenant_takes_nothing_from_earlier_jobs(site: Driver) -> None:
+    plain = replace(VISION, tenant="default", restarts=1)
+    running, waiting = site.run(plain, 0), site.submit(plain)
+    site.do(BOTH)
+    site.report(0, running, replace(OK, code=1))
+    assert site.state_of(running) == site.state_of(waiting) == "queued"
+
+
 def test_a_set_is_held_and_freed_as_a_whole(team: Driver) -> None:
     first, second = (replace(VISION, part=Part(n, 2)) for n in range(2))
     team.do(commands.Submit("alice", "key", first, parts=(second,)), ONLY_BOB)

@@ -49,6 +49,7 @@ class Deadline:
     limit_version: int = 0  # none is known until the scheduler has named it to this agent
     limit_s: float | None = None
     is_at_limit: bool = False
+    is_told: bool = False  # to end
     allowed_s: float = math.inf  # these two count down
     asked_for_s: float = 0.0
 
@@ -62,15 +63,22 @@ class Deadline:
         self.began_s = min(self.began_s, at_s)
 
     def set_limit(self, version: int, limit_s: float | None) -> None:
-        if version > self.limit_version:
+        if version >= self.limit_version:
             self.limit_version, self.limit_s = version, limit_s
 
     def tell_to_end(self, may_save: bool) -> None:
+        self.is_told = True
         self.allowed_s = min(self.allowed_s, self.save_s if may_save else self.grace_s)
 
-    def hear_shim(self, needs_s: float | None) -> None:
-        """A shim of release 0.5 does not say what it needs, and has time while it answers."""
+    def hear_shim(self, needs_s: float | None, limit_version: int = 0) -> None:
+        """A shim of release 0.5 does not say what it needs, and has time while it answers.
+
+        After a restore, a shim may have a newer limit than the scheduler has named.
+        """
         self.asked_for_s = OVERDUE_S if needs_s is None else needs_s
+        if limit_version > self.limit_version:
+            self.limit_version, self.limit_s, self.is_at_limit = limit_version, None, False
+            self.allowed_s = self.allowed_s if self.is_told else math.inf
 
     @property
     def is_due(self) -> bool:
@@ -86,8 +94,7 @@ class Deadline:
         self.allowed_s -= OVERDUE_LOOK_S
         self.asked_for_s -= OVERDUE_LOOK_S
         if not self.is_due and now_s >= self.began_s + (self.limit_s or math.inf):
-            self.is_at_limit = True
-            self.tell_to_end(may_save=True)
+            self.is_at_limit, self.allowed_s = True, self.save_s
 
     def exit(self) -> Exit:
         """For a task whose shim had to be killed."""
@@ -108,7 +115,10 @@ async def enforce_deadline(
     alone_s = 0.0  # for so long the shim has been overdue, with no process left to wait for
     while alone_s < SHIM_HUNG_S:
         await asyncio.sleep(OVERDUE_LOOK_S)
+        was_due = deadline.is_due
         deadline.look(boot_s())
+        if deadline.is_due and not was_due:  # it may only be paused, with the job's end in hand
+            shim.send(signal.SIGCONT)
         if deadline.is_due:
             ask_shim()
         are_gone = False

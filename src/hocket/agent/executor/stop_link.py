@@ -79,7 +79,7 @@ class StopLink:
             answer = await exchange_stop_orders(shim, name.job, wanted)
             if not isinstance(answer, Problem):
                 report = Report(**fit_fields(answer, TaskStatus))
-                self.deadline.hear_shim(report.needs_s)
+                self.deadline.hear_shim(report.needs_s, report.limit_version or 0)
                 if report.limit_version or "limit" in wanted:
                     tell(TaskTookLimit(name, report.limit_version or wanted["limit"][0]))
             elif answer.code in ("unavailable", "unknown"):

@@ -23,11 +23,24 @@ CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by h
 
 
 def is_end_unknown(state: State, job: Job) -> bool:
-    """Whether an exit that is lost may have had it run again: a requeue, or a start that failed."""
-    if not (job.restored and (job.may_requeue or not job.latest.all_started)):
+    """Whether a failure in the forgotten time may have had it run again.
+
+    Only the forgotten log knew whether hardware was to blame, which costs no restart. An exit that
+    is lost may also hide a requeue, or a start that failed.
+    """
+    if not job.restored:
         return False
-    lost = (row.times for row in job.latest.rows if row.exit and row.exit.cause == "lost")
-    return any(it and it.ended_uptime_s <= state.ledger.recovery.uptime_s for it in lost)
+    forgotten = [
+        row.exit
+        for row in job.latest.rows
+        if row.exit and row.times and row.times.ended_uptime_s <= state.ledger.recovery.uptime_s
+    ]
+    if job.may_run_again and any(
+        it.cause != "time_limit" and not it.is_success for it in forgotten
+    ):
+        return True
+    may_hide_a_run = job.may_requeue or not job.latest.all_started
+    return may_hide_a_run and any(it.cause == "lost" for it in forgotten)
 
 
 def with_what_was_told(state: State, job: Job) -> Job:

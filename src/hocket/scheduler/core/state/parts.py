@@ -7,6 +7,8 @@ from hocket.model.parts import MOST_PARTS
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
+LATEST_SCRIPT_S = 60.0  # after a part with the same limit; any later, and one limit was changed
+
 
 def of(state: State, job: Job) -> list[Job]:
     """Those that the state still has, in order. Any other job is alone."""
@@ -55,8 +57,12 @@ def awaits_its_script(state: State, job: Job) -> bool:
 def _is_to_end_too(state: State, script: Job) -> bool:
     """Each part counts its limit from its own start, and the script's comes a little later."""
     left_s = script.time_left_s or math.inf
-    out_of_time = (it for it in of(state, script) if awaits_its_script(state, it))
-    return script.state == "stopping" or any((it.time_left_s or 0) >= left_s for it in out_of_time)
+    ends_s = script.latest.begun_uptime_s + left_s
+    return script.state == "stopping" or any(
+        (it.time_left_s or 0) >= left_s and ends_s <= it.latest.stopped_uptime_s + LATEST_SCRIPT_S
+        for it in of(state, script)
+        if awaits_its_script(state, it)
+    )
 
 
 def placed(state: State, job: Job, node_rank: int) -> tuple[PlacedPart, ...]:

@@ -42,6 +42,9 @@ def objection(state: State, job: Job) -> str:
 
 
 def check_tenant(state: State, user: str, spec: JobSpec) -> None:
+    """A tenant's member may also submit to no open one, though earlier jobs there go on."""
+    if spec.tenant not in state.ledger.members and tenants_of(state, user):
+        raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
     if why := _why_closed(state, user, spec):
         raise Refused("forbidden", why)
 
@@ -54,7 +57,7 @@ def _why_closed(state: State, user: str, spec: JobSpec) -> str:
     """A quota of 0 closes the default tenant, also to the jobs that no quota holds back."""
     ledger, tenant = state.ledger, spec.tenant
     members = ledger.members.get(tenant)
-    if user not in members if members else tenants_of(state, user):
+    if members and user not in members:
         return f"{user} is not a member of the tenant {tenant}"
     if tenant != DEFAULT_TENANT or ledger.quotas.get(tenant) != 0:
         return ""
