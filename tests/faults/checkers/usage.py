@@ -20,7 +20,6 @@ PROMISED_S = 1.0  # by so much the charge for a task that was lost may be off
 LOG_LAG_S = 1.0  # with no fault, from an entry's time until its commit
 TIDYING_S = CULPRIT_S + FAREWELL_S  # a shim's own waits, once its job's processes have exited
 BELIEVED_S = 2 * NOTICED_S + FAILOVER_S  # a reading may be so old, if an election comes between
-MAJORITY = 3  # of three replicas or of five
 
 _ENDS_A_SHIM: list[FaultKind] = ["power cut", "shutdown", "kill job"]
 _AGES_A_RECORD: list[FaultKind] = ["old disk", "full disk", "read-only disk", "hung disk"]
@@ -167,15 +166,8 @@ def _last_faults(history: History, process: Process) -> Iterator[Fault]:
 
 
 def _unheard_from_s(history: History, process: Process) -> float:
-    """When its server may first have been found silent. Nothing is, until an outage has ended."""
-    has_true_dates = _has_true_dates(history, process.started.key)
-
-    def is_an_outage(kind: FaultKind, replicas: tuple[int, ...]) -> bool:
-        return kind in ("kill", "pause") and len(replicas) >= MAJORITY and has_true_dates
-
-    faults = _last_faults(history, process)
-    times_s = (it.ended_s if is_an_outage(it.kind, it.replicas) else it.began_s for it in faults)
-    return min(times_s, default=math.inf)
+    """When its server may last have been heard. An outage proves nothing."""
+    return min((it.began_s for it in _last_faults(history, process)), default=math.inf)
 
 
 def _most_s(history: History, key: str) -> float:

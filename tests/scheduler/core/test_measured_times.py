@@ -8,6 +8,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.attempt import Attempt
 from hocket.scheduler.core.state.costs import cost_of
+from hocket.scheduler.history.summaries import bare
 from tests.scheduler.core.driver import OK, START_S, Driver
 from tests.scheduler.core.test_cpu_jobs import CLUSTER
 
@@ -146,19 +147,30 @@ def test_a_gang_that_never_leaves_standby_pays_nothing(site):
 
 @pytest.mark.parametrize("is_missed", [False, True])
 @pytest.mark.parametrize("proof", ["a fence", "an empty disk"])
-@pytest.mark.parametrize(("limit_s", "paid_s"), [(None, 8 + 300), (100, 100 + TRAIN.grace_s)])
-def test_a_task_with_no_record_pays_until_its_silence(site, is_missed, proof, limit_s, paid_s):
+@pytest.mark.parametrize(("limit_s", "paid_s"), [(None, 200), (100, 100 + TRAIN.grace_s)])
+def test_a_task_with_no_record_pays_only_what_is_proven(site, is_missed, proof, limit_s, paid_s):
     job = site.run(replace(TRAIN, time_limit_s=limit_s), 0)
-    site.wait(8)
+    tick(site, 200)
     site.outage(300, is_missed)
     site.wait(HOUR_S)
     assert cost_of(site.state, site.state.jobs[job]).accelerator_s == 8 * paid_s
     site.fence(0) if proof == "a fence" else site.report(0, boot="new", replaces="boot")
-    assert dates_s(site, job)[1] == 8 + 300 + HOUR_S  # it may have run on behind a cut
-    assert charged_s(site, job) == paid_s
+    assert dates_s(site, job)[1] == 200 + 300 + HOUR_S  # it may have run on behind a cut
+    assert charged_s(site, job) == paid_s and bare(site.state.jobs[job]).charged_at_least
 
 
-def test_but_not_for_an_outage_that_came_later_or_that_it_has_reported(site):
+@pytest.mark.parametrize("is_missed", [False, True])
+@pytest.mark.parametrize("ran_s", [10, 308])
+def test_its_record_then_says_how_much_of_the_outage_it_ran(site, is_missed, ran_s):
+    job = site.run(replace(TRAIN, restarts=1), 0)
+    tick(site, 8)
+    site.outage(300, is_missed)
+    site.fence(0)
+    report(site, TaskStatus(job, 1, LOST, ran_s=ran_s, ended_unseen=True), incarnation="new")
+    assert charged_s(site, job) == ran_s and not bare(site.state.jobs[job]).charged_at_least
+
+
+def test_it_pays_for_an_outage_that_it_has_reported_and_not_for_a_later_one(site):
     job = site.run(TRAIN, 0)
     site.outage(300, is_missed=True)
     site.say(0, job, ran_s=300)

@@ -97,9 +97,9 @@ def check_entry(state, entry):
 def ran_so_far_s(job, times, server, uptime_s):
     if times.has_ended or server.replica is not None:
         return times.ran_s if times.has_ended else uptime_s - times.began_uptime_s
-    heard_s = max(0.0, server.silent_since_s - times.began_uptime_s)
-    limit_s = (job.time_left_s or math.inf) + job.leaving_s
-    return min(heard_s + server.found_silent_after.missed_s, limit_s)
+    counted_s = server.found_silent_after.lasted_s - server.found_silent_after.missed_s
+    heard_s = max(0.0, server.silent_since_s - counted_s - times.began_uptime_s)
+    return min(heard_s, (job.time_left_s or math.inf) + job.leaving_s)
 
 
 def running_s(jobs, servers, uptime_s):

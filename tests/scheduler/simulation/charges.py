@@ -1,9 +1,9 @@
 """What is booked, against how long each task really ran.
 
 If a task's record reached the log, its charge is right within a second. If none did, it is charged
-until its server was found silent, which only true dates can measure across an outage, and the rest
-is booked if its fenced server brings the record before the job has finished. What is booked never
-falls, and no job is said to have ended while a task of it still ran.
+until its server was found silent, or the outage before that began. The rest is booked if its fenced
+server brings the record. What is booked never falls, and no job is said to have ended while a task
+of it still ran.
 """
 
 import math
@@ -79,7 +79,8 @@ class Charges:
             self._placed_s.setdefault((job.id, job.attempt), self._entries_s[0])
         for number, (old, new) in enumerate(zip(self._servers, state.servers, strict=False)):
             for task in old.tasks if old.replica is not None and new.replica is None else ():
-                self._life(number, task.job, task.attempt).silent_s = self._entries_s[0]
+                silent_s = self._entries_s[0] - new.found_silent_after.lasted_s
+                self._life(number, task.job, task.attempt).silent_s = silent_s
         for number, server in enumerate(state.servers) if isinstance(command, Restored) else ():
             for task in server.tasks:
                 self._life(number, task.job, task.attempt).has_record = False

@@ -71,6 +71,7 @@ def bare(job: Job) -> JobSummary:
         evicted_accelerator_s=job.totals.evicted_s,
         part=spec.part,
         evicted_runs=job.totals.evicted_runs,
+        charged_at_least=job.totals.unmeasured > 0,
     )
 
 

@@ -35,6 +35,8 @@ def before_booking(state: State, job: Job) -> Job:
                 later_s = max(0.0, times.began_s - own.began_s)
                 ran_s = min(seen_s - end.began_s, own.ran_s or 0.0) - later_s
                 job = _with_run_of_at_least(state, job, rank, ran_s)
+    if unmeasured := sum(bool(times and times.is_least) for times in lost.values()):
+        job = job.with_totals(unmeasured=job.totals.unmeasured + unmeasured)
     if job.recovered.guessed_s or not lost:  # a guess is not known by task
         return job
     most_s, share = measuring.longest_run_s(state, job), share_of(job)
@@ -79,11 +81,13 @@ def _note_record(state: State, job: Job, number: int, seen: TaskStatus) -> None:
     is_its_attempt = job.is_placed and job.attempt == seen.attempt
     if is_its_attempt and number in state.fenced and number in job.placement.servers:
         ran_s = min(seen.ran_s or 0.0, measuring.longest_run_s(state, job))
-        state.put_job(_with_run_of_at_least(state, job, job.placement.servers.index(number), ran_s))
+        job = _with_run_of_at_least(state, job, rank := job.placement.servers.index(number), ran_s)
+        if times := job.latest.rows[rank].times:
+            job = state.put_job(job.with_row(rank, times=replace(times, is_least=False)))
     for it in job.totals.unrecorded:
         if (it.attempt, it.server) == (seen.attempt, number):
             others = tuple(other for other in job.totals.unrecorded if other != it)
-            job = job.with_totals(unrecorded=others)
+            job = job.with_totals(unrecorded=others, unmeasured=max(0, job.totals.unmeasured - 1))
             state.put_job(billing.book_late(state, job, *_beyond(state, it, seen)))
 
 

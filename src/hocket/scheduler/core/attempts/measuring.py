@@ -5,10 +5,10 @@ clock, so no date of a server's matters, and the first is right however late the
 that nobody has counted can only make a start or an end look later than it was. So the earliest
 start that any report shows is the truest, and the end lies no further from it than the task ran.
 
-A task that is lost with no record is charged until its server was found silent. It may have run on
-behind a cut, so its end has the date of the proof that it is gone. A reading from before its server
-was last heard comes from an old or unwritable disk, and is no record either.
-`late_evidence` raises such a charge if something shows that the task ran for longer.
+A task that is lost with no record is charged until its server was found silent, and not for an
+outage that ended so. It may have run on behind a cut, so its end has the date of the proof that it
+is gone. A reading from before its server was last heard comes from an old or unwritable disk, and
+is no record either. `late_evidence` raises such a charge if the task proves to have run on.
 
 Fair share counts a task from when it is heard to run, and is put right with each change here.
 """
@@ -133,8 +133,8 @@ def unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> Times
     times = known or Times(job.latest.placed_s, job.latest.placed_uptime_s)
     if end.cause == "lost" and server.replica is None:
         ran_s = unheard_run_s(job, times, server)
-        return _ended(state, task, ran_s, now_s - server.silent_since_s)
-    return _ended(state, task, times.ran_by_s(now_s))
+        return replace(_ended(state, task, ran_s, now_s - server.silent_since_s), is_least=True)
+    return replace(_ended(state, task, times.ran_by_s(now_s)), is_least=end.cause == "lost")
 
 
 def _is_stale(state: State, ran_s: float, known: Times, server: Server) -> bool:

@@ -220,6 +220,8 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     seats = dict.fromkeys(placement.servers, SEATS[0])  # for those whose task is at once gone
     seats |= {number: each.seat for number, each in found.sightings.items()}
     if job.latest.number == ticket.attempt:  # the log had taken it for lost
+        unmeasured = max(0, job.totals.unmeasured - len(job.totals.unrecorded))
+        job = job.with_totals(unmeasured=unmeasured)
         guessed_s = max(0.0, billing.booked_s(job) - ticket.charged_s)
         job = job.with_recovered(guessed_s=guessed_s).with_totals(
             unrecorded=(), bookings=ticket.bookings

@@ -32,8 +32,9 @@ def share_of(job: Job) -> int:
 
 
 def unheard_run_s(job: Job, times: Times, server: Server) -> float:
-    """Until its server was found silent, unless its shim would have ended it sooner."""
-    ran_s = times.ran_by_s(server.silent_since_s) + server.found_silent_after.missed_s
+    """Until its server was found silent, or the outage before that began, if its shim let it."""
+    outage = server.found_silent_after
+    ran_s = times.ran_by_s(server.silent_since_s - (outage.lasted_s - outage.missed_s))
     return min(ran_s, (job.time_left_s or math.inf) + job.leaving_s)
 
 

@@ -15,6 +15,7 @@ class Times(Struct, frozen=True, array_like=True, gc=False):
     ran_s: float | None = None  # none: it has not ended
     ended_s: float = 0.0  # a date, if it has
     is_early: bool = False  # its agent was still starting it then, so it really began later
+    is_least: bool = False  # it was lost with no record, and may have run for longer
 
     @property
     def has_ended(self) -> bool:

@@ -54,6 +54,7 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     evicted_s: float = 0.0  # the part of `accelerator_s` whose work those lost
     evicted_runs: tuple[EvictedRun, ...] = ()  # the last few
     unrecorded: tuple[Unrecorded, ...] = ()  # see `attempts.late_evidence`
+    unmeasured: int = 0  # tasks of those attempts whose charge is only the least that is proven
     bookings: tuple[Booking, ...] = ()  # its last few bookings, until it has finished
 
 
