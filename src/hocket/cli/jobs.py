@@ -169,7 +169,8 @@ def exit_as(client: Client, job: JobDetail, was_followed: bool = False) -> None:
 def time_taken(job: JobSummary) -> str:
     """How long it has waited, or else how long its latest attempt has run."""
     began_s = job.submitted_s if job.state == "queued" else job.started_s or job.submitted_s
-    return words.duration((job.finished_s or time.time()) - began_s)
+    until_s = job.finished_s and (job.requeued_s or job.finished_s)
+    return words.duration((until_s or time.time()) - began_s)
 
 
 def _row(job: JobSummary, start_s: float | None) -> list[object]:

@@ -66,12 +66,13 @@ def name(job: JobSummary) -> str:
     return job.name or "(null)"
 
 
-def as_evicted(job: JobSummary, run: EvictedRun) -> JobSummary:
+def as_evicted(job: JobSummary, run: EvictedRun, before: EvictedRun | None) -> JobSummary:
     """The record that Slurm would have of an earlier run."""
     job = replace(job, state="failed", reason=_EVICTED, exit_code=0, used=None, fewest_servers=0)
     job = replace(job, started_s=run.started_s, finished_s=run.ended_s, servers=run.servers)
     job = replace(job, accelerators=run.accelerators, nodes=run.nodes or "Unknown")
-    job = replace(job, allocated_cores=job.cores * run.servers, queued_s=None, holds=())
+    job = replace(job, allocated_cores=job.cores * run.servers, holds=(), requeued_s=None)
+    job = replace(job, queued_s=before.ended_s if before else None)
     return replace(job, awaits_reservation=None, at_array_limit=False)
 
 
@@ -113,7 +114,7 @@ def reason(job: JobSummary) -> str:
 
 
 def started_s(job: JobSummary) -> float | None:
-    return None if job.state in PENDING else job.started_s
+    return None if job.state in PENDING or job.requeued_s else job.started_s
 
 
 def eligible_s(job: JobSummary) -> float | None:

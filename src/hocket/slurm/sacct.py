@@ -181,7 +181,8 @@ def _jobs(client: Client, options: Options, query: JobQuery) -> list[JobSummary]
 
 def _records(job: JobSummary) -> list[JobSummary]:
     """Oldest first. As in Slurm, an evicted run has its own."""
-    return [*(words.as_evicted(job, run) for run in job.evicted_runs), job]
+    runs = zip(job.evicted_runs, (None, *job.evicted_runs), strict=False)
+    return [*(words.as_evicted(job, run, before) for run, before in runs), job]
 
 
 def _states_during(job: JobSummary, since_s: float, until_s: float) -> set[str]:

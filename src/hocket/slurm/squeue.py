@@ -119,7 +119,7 @@ def _with_its_limit(client: Client, row: JobSummary) -> JobSummary:
 
 
 def _start_s(job: JobSummary, estimates: Mapping[str, float]) -> float | None:
-    return estimates.get(job.job) if job.state in PENDING else job.started_s
+    return estimates.get(job.job) if job.state in PENDING else words.started_s(job)
 
 
 def _fields(estimates: Mapping[str, float], may_convert: bool) -> list[Field[JobSummary]]:

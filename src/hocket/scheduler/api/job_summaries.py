@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from hocket.model import api, hostlist
 from hocket.model.arrays import split_id
 from hocket.scheduler.core.attempts import resources
-from hocket.scheduler.core.state import calendar, elements, parts
+from hocket.scheduler.core.state import calendar, elements, parts, queue_dates
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import summaries
@@ -23,7 +23,8 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         job = _with_its_restore(state, job)
     pool = state.ledger.cluster.pool(job.spec.pool)
     first_s = job.standing.first_s if job.standing and job.state == "queued" else None
-    servers = job.placement.servers if with_nodes and job.state not in api.PENDING else ()
+    has_nodes = with_nodes and job.state not in api.PENDING and not queue_dates.requeued_s(job)
+    servers = job.placement.servers if has_nodes else ()
     names = [state.servers[number].address or state.server_name(number) for number in servers]
     whole = _whole(state, job)
     is_free = whole is job or not (whole.holds or whole.awaits)
@@ -32,9 +33,8 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
     sizes = job.sizes(state.ledger.cluster) if is_open else ()
     bare = summaries.bare(job)
     if job.state in api.PENDING:
-        bare = replace(
-            sized(state, job, bare), queued_s=summaries.if_later(job, state.ledger.origin_s)
-        )
+        queued_s = summaries.if_later(job, queue_dates.entered_s(job, state.ledger.origin_s))
+        bare = replace(sized(state, job, bare), queued_s=queued_s)
     return replace(
         in_its_pool(state, bare),
         state=shown,

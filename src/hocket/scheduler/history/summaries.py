@@ -15,6 +15,7 @@ from hocket.model.api import JobSummary
 from hocket.model.resources import ServerSize
 from hocket.model.use import JobTotals
 from hocket.scheduler.core.machine import DATE_SLACK_S
+from hocket.scheduler.core.state import queue_dates
 from hocket.scheduler.core.state.job import Job
 
 _FIELDS = fields(JobSummary)
@@ -71,20 +72,23 @@ def bare(job: Job) -> JobSummary:
         evicted_accelerator_s=job.totals.evicted_s,
         part=spec.part,
         evicted_runs=job.totals.evicted_runs,
+        requeued_s=queue_dates.requeued_s(job),
         charged_at_least=job.totals.unmeasured > 0,
     )
 
 
 def _queued_s(job: Job) -> float | None:
-    """Of a job that has left the queue since. Its record has that moment only as an uptime."""
-    latest = job.latest
-    if latest.number and latest.placed_uptime_s >= job.queued_uptime_s:
-        return if_later(job, latest.placed_s - latest.placed_uptime_s)
-    return if_later(job, job.finished_s - job.finished_uptime_s) if job.finished_s else None
+    """Of a job that has left the queue since."""
+    latest, totals = job.latest, job.totals
+    is_its_last_wait = totals.adopted or latest.placed_uptime_s >= job.queued_uptime_s
+    if latest.number and is_its_last_wait and not queue_dates.requeued_s(job):
+        return if_later(job, queue_dates.before_its_attempt_s(job))
+    if not job.finished_s:
+        return None
+    return if_later(job, queue_dates.entered_s(job, job.finished_s - job.finished_uptime_s))
 
 
-def if_later(job: Job, origin_s: float) -> float | None:
-    queued_s = origin_s + job.queued_uptime_s
+def if_later(job: Job, queued_s: float) -> float | None:
     return queued_s if queued_s > job.submitted_s + DATE_SLACK_S else None
 
 

@@ -63,5 +63,6 @@ export const poolColumn = (rows) =>
 // How long a job has waited, or else how long its latest attempt has run.
 export function jobTime(job) {
   const beganS = job.state === "queued" ? job.submitted_s : (job.started_s ?? job.submitted_s);
-  return format.duration((job.finished_s ?? nowS()) - beganS);
+  const untilS = job.finished_s && (job.requeued_s ?? job.finished_s);
+  return format.duration((untilS ?? nowS()) - beganS);
 }

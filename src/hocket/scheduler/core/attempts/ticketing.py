@@ -5,7 +5,7 @@ from msgspec.structs import astuple
 
 from hocket.model.api import MAX_BODY_BYTES
 from hocket.model.batch import MOST_SHORT_LETTERS
-from hocket.scheduler.core.state import elements, scripts, tickets
+from hocket.scheduler.core.state import elements, queue_dates, scripts, tickets
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.sealing import Keys
 from hocket.scheduler.core.state.server import Task
@@ -39,6 +39,7 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         job.set_end,
         attempt.limit_version,
         totals.bookings,
+        queue_dates.before_its_attempt_s(job),
     )
 
 

@@ -88,16 +88,18 @@ def drop_unmade(state: State, array: Job, reason: str) -> Job:
 
 
 def _end(state: State, array: Job) -> None:
-    """An array succeeds only if every element did."""
+    """An array succeeds only if every element did. Its end has the date of their last."""
     ended, first = array.progress.ended, array.progress.first_failed
     of_all = f"of its {words.count(sum(ended.values()), 'element')}"
+    dropped_s = array.progress.dropped.at_s if array.progress.dropped else 0.0
+    at_s = min(state.ledger.at_s, max(array.progress.finished_s, dropped_s))
     if array.cancelled or array.unmet:
-        lifecycle.finish(state, replace(array, reason=array.unmet or array.reason), "cancel")
+        lifecycle.finish(state, replace(array, reason=array.unmet or array.reason), "cancel", at_s)
     elif failed := ended.get("failed"):
         reason = f"{failed:,} {of_all} failed, and job {first} was the first"
-        lifecycle.finish(state, replace(array, reason=reason), "fail")
+        lifecycle.finish(state, replace(array, reason=reason), "fail", at_s)
     elif cancelled := ended.get("cancelled"):
         reason = f"{cancelled:,} {of_all} {'was' if cancelled == 1 else 'were'} cancelled"
-        lifecycle.finish(state, replace(array, reason=reason), "cancel")
+        lifecycle.finish(state, replace(array, reason=reason), "cancel", at_s)
     else:
-        lifecycle.finish(state, replace(array, reason=""), "succeed")
+        lifecycle.finish(state, replace(array, reason=""), "succeed", at_s)

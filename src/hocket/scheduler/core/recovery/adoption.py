@@ -270,6 +270,7 @@ def _as_it_was_placed(state: State, job: Job, ticket: Ticket) -> Job:
         job = job.with_backoff(keeps_to_margin=resources.keeps_to_margin(state, spec))
     if job.awaits:
         job = job.with_recovered(awaited=job.awaits)
+    job = job.with_totals(adopted=(ticket.attempt, ticket.queued_s), requeued=None)
     if job.holds != ("restore",):  # it has earned no age in the queue
         job = replace(job, queued_uptime_s=state.ledger.uptime_s)
     return replace(

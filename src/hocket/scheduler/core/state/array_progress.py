@@ -25,6 +25,7 @@ class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
     first_failed: str = ""  # an element
     exit_code: int | None = None  # of that element
     started_s: float | None = None
+    finished_s: float = 0.0  # the latest of its elements that have records
     shared_bytes: int = 0  # of the array's size, which its elements do not count again
     doubt: str = ""  # why a restore holds the unmade elements, if it does
 

@@ -128,9 +128,12 @@ def tell_array(state: State, element: Job) -> None:
     """Keeps an array's record up with an element whose state has changed."""
     array = array_of(state, element)
     progress = array.progress
-    if element.is_placed and progress.started_s is None:
-        state.put_job(replace(array, array=replace(progress, started_s=state.ledger.at_s)))
+    placed_s = element.latest.placed_s
+    is_first = progress.started_s is None or (element.restored and placed_s < progress.started_s)
+    if element.is_placed and is_first:
+        state.put_job(replace(array, array=replace(progress, started_s=placed_s)))
     elif element.state in FINISHED:
+        progress = replace(progress, finished_s=max(progress.finished_s, element.finished_s or 0.0))
         if element.state == "failed" and not progress.first_failed:
             progress = replace(progress, first_failed=element.id, exit_code=element.exit_code)
         state.put_job(replace(array, array=progress.with_ended(element.state, 1)))

@@ -57,6 +57,7 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     set_end: Literal["succeed", "fail"] | None = None  # what an order from its set means
     limit_version: int = 1  # of the time limit in its spec
     bookings: tuple[Booking, ...] = ()  # which date the last of `charged_s`
+    queued_s: float = 0.0  # when the job had last entered the queue
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):

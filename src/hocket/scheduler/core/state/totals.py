@@ -55,6 +55,10 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     evicted_runs: tuple[EvictedRun, ...] = ()  # the last few
     unrecorded: tuple[Unrecorded, ...] = ()  # see `attempts.late_evidence`
     unmeasured: int = 0  # tasks of those attempts whose charge is only the least that is proven
+    # An attempt's number and a date, for `queue_dates`: the last that ended and was to be followed,
+    # and the last that came back after a restore, with when the job had been queued for it.
+    requeued: tuple[int, float] | None = None
+    adopted: tuple[int, float] | None = None
     bookings: tuple[Booking, ...] = ()  # its last few bookings, until it has finished
 
 
