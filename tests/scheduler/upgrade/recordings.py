@@ -1,6 +1,7 @@
 """What earlier releases stored, with what 0.4 or 0.5 itself showed of it. See `recorder`."""
 
 import lzma
+import math
 import os
 import subprocess
 import sys
@@ -76,12 +77,17 @@ def migrated(recording):
 
 
 def changes(state, recording):
-    """In what users see. 0.4 counted a silent server's tasks until now, and is compared so."""
+    """In what users see. A silent server's tasks are estimated as that release did."""
 
     def until_now_s(uptime_s, job, times, server):
         return times.ran_s if times.has_ended else times.ran_by_s(uptime_s)
 
-    with patch.object(costs, "run_s", costs.run_s if recording.is_of_0_5 else until_now_s):
+    def with_the_outage_s(job, times, server):
+        ran_s = times.ran_by_s(server.silent_since_s) + server.found_silent_after.missed_s
+        return min(ran_s, (job.time_left_s or math.inf) + job.leaving_s)
+
+    rule = ("unheard_run_s", with_the_outage_s) if recording.is_of_0_5 else ("run_s", until_now_s)
+    with patch.object(costs, *rule):
         return [*differences(views(state, recording.history), recording.views)]
 
 
