@@ -116,7 +116,7 @@ def test_the_script_is_told_only_of_a_part_that_it_is_to_outlive():
     site = running(HOUR, MINUTE, HOUR, HOUR)
     site.report(1, "2", OUT_OF_TIME)
     assert listed(site) == [0, 2, 3]
-    site.wait(3600)
+    site.wait(3560)  # the script began a little later, so it can still be extended
     site.report(2, "3", OUT_OF_TIME)
     assert listed(site) == []
     site.do(commands.Update("1", "admin", JobUpdate(time_limit_s=7200.0), is_of_one_part=True))

@@ -159,7 +159,7 @@ class Sets(Feature):
         )
         # Also one that was first stopped only to run again, or that a restore held as it crashed.
         ran_out = any(it.state == "failed" and it.stop_cause == "time_limit" for it in others)
-        if may_fail and (job.set_end or (job.restored and ran_out)):
+        if may_fail and (job.set_end or (job.restored and ran_out and not job.spec.batch)):
             self.checks.ends_with_its_set(job.id)
         if not orders or attempt in self._excused:
             return
