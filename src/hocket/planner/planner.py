@@ -113,6 +113,7 @@ class Planner(ABC):
                 self._bar(name, too_small=too_small)
         self._is_resized = False
         self._promises.evicting_s = self.lender.longest_grace_s
+        self._promises.graces = self.lender.graces
         self._ending = {
             server: (tenant, min(until_s, now_s + ENDING_S))
             for server, (tenant, until_s) in self._ending.items()
@@ -124,8 +125,12 @@ class Planner(ABC):
             self._found_an_island()
 
     def _follow_calendar(self, now_s: float) -> None:
-        for name in self.calendar.advance(now_s, chain(self.running, self.queue.names)):
-            self._mark(name)
+        everybody = chain(self.running, self.queue.names, self.lender.queue.names)
+        for name in self.calendar.advance(now_s, everybody):
+            if borrower := self.lender.queue.get(name):
+                self.lender.enqueue(borrower)
+            else:
+                self._mark(name)
 
     def _mark(self, name: str) -> None:
         job = self.running.get(name)
@@ -150,10 +155,13 @@ class Planner(ABC):
         """A job that has begun or ceased to borrow is gone from the other side."""
         name = view.job
         borrows = view.request.borrow if view.request else name in self.lender
+        if borrows and (name in self.queue.names or name in self._in_backoff):
+            self._follow_job(JobView(name))
         if borrows or name in self.lender:
+            self.calendar.forget(name)
             self.lender.follow(view if borrows else JobView(name), self._leads)
-        if not borrows or name in self.queue.names or name in self._in_backoff:
-            self._follow_job(JobView(name) if borrows else view)
+        if not borrows:
+            self._follow_job(view)
 
     def _follow_job(self, view: JobView) -> None:
         name, request, placed = view.job, view.request, view.placed
@@ -323,7 +331,7 @@ class Planner(ABC):
         if not self.lender.queue:
             self.lender.busy = False
             return []
-        return list(self.lender.starts(now_s, self._promises.slack_s(self.queue, now_s)))
+        return list(self.lender.starts(now_s, self._promises.slack(self.queue, now_s)))
 
     def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
         """`backlogs` says how many jobs like a waiting one will be queued right behind it."""

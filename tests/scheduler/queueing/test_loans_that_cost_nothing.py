@@ -51,6 +51,21 @@ def test_a_small_owner_evicts_if_no_server_is_idle():
     assert site.start_of([small]) and site.state.jobs[borrower].state == "queued"
 
 
+@pytest.mark.parametrize(("has_run_s", "is_spared"), [(0, False), (10 * HOUR_S, True)])
+def test_a_small_owner_leaves_the_last_server_to_a_borrower_only_if_little_is_lost(
+    has_run_s, is_spared
+):
+    site, borrower = sharing_a_server(2)
+    ending = site.submit(job(8), FOR_LONG)
+    site.run(has_run_s)
+    whole = site.submit(BORROWER, FOR_LONG, "bob")
+    site.do(commands.Cancel(ending, "admin"))
+    small = site.run_for(job(4), 5 * HOUR_S)
+    site.run(60)
+    assert site.start_of([small]) and (whole not in site.started_s) == is_spared
+    assert (site.state.jobs[borrower].totals.evictions == 0) == is_spared
+
+
 def with_a_reservation(pools, servers=1):
     cluster = Cluster.regular(1, servers + pools - 1)
     site = SiteWithSets(

@@ -7,7 +7,6 @@ from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 
 OWNER = JobSpec(("train",), 8, time_limit_s=HOUR_S, grace_s=0)
@@ -25,7 +24,6 @@ def with_a_promise(busy, max_delay_s=0.0):
     return site, first, site.first()[1]
 
 
-@known_bug("only the first borrowers of each size are considered")
 @pytest.mark.parametrize("is_announced", ["before", "after"])
 def test_borrowers_that_a_maintenance_bars_hide_no_short_one(is_announced):
     site = Site(Cluster.regular(1, 1))
@@ -39,49 +37,40 @@ def test_borrowers_that_a_maintenance_bars_hide_no_short_one(is_announced):
     site.settle()
     site.do(*[commands.Reserve(entry)] * (is_announced == "after"))
     site.run(300)
-    with the_bug():
-        assert short in site.started_s
+    assert short in site.started_s
 
 
-@known_bug("only the first borrowers of each size are considered")
 def test_borrowers_whose_grace_is_too_long_hide_no_other():
     site, _, _ = with_a_promise(2, max_delay_s=60.0)
     for _ in range(40):
         site.submit(replace(BORROWER, grace_s=600), LONG)
     brief = site.submit(BORROWER, LONG, "bob")
     site.run(60)
-    with the_bug():
-        assert brief in site.started_s
+    assert brief in site.started_s
 
 
-@known_bug("a borrower's grace must fit, even if it will be gone")
 def test_a_borrower_that_will_be_gone_in_time_starts_whatever_its_grace():
     site, first, latest_s = with_a_promise(1)
     late, short = (site.submit(replace(BORROWER, time_limit_s=s), LONG) for s in (3535, 3000))
     site.run(60)
-    with the_bug():
-        assert short in site.started_s and late not in site.started_s
+    assert short in site.started_s and late not in site.started_s
     assert site.first() == (first, latest_s)
     site.run(HOUR_S)
     assert site.started_s[first] <= latest_s
 
 
-@known_bug("the slack is no news to the lender")
 def test_a_borrower_starts_as_soon_as_the_promise_that_barred_it_is_gone():
     site, first, _ = with_a_promise(2)
     borrower = site.submit(BORROWER, LONG)
     site.settle()
     site.do(commands.Cancel(first, "admin"))
     site.settle()
-    with the_bug():
-        assert borrower in site.started_s
+    assert borrower in site.started_s
 
 
-@known_bug("the grace of a waiting borrower is added")
 def test_a_borrower_that_only_waits_moves_no_latest_start_and_stops_no_backfill():
     site, first, latest_s = with_a_promise(2)
     site.submit(replace(BORROWER, grace_s=600), LONG, "bob")
     short = site.submit(replace(OWNER, time_limit_s=3300), LONG)
     site.run(60)
-    with the_bug():
-        assert site.first() == (first, latest_s) and short in site.started_s
+    assert site.first() == (first, latest_s) and short in site.started_s

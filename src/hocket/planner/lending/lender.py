@@ -5,7 +5,6 @@ that has borrowed least goes first. None waits for another, and none is promised
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterator, Mapping
 
 import numpy as np
@@ -19,13 +18,38 @@ from hocket.planner.compiled import Flags, Ints
 from hocket.planner.job import Job
 from hocket.planner.lending.borrowers import Borrowers
 from hocket.planner.lending.by_rack import ByRack
+from hocket.planner.lending.graces import Graces, Slack
 from hocket.planner.placement.choosing import in_whole_segments, tightest_racks
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots, as_array
 
-DEPTH = 30  # borrowers of each size and priority that are considered
+DEPTH = 30  # borrowers of each line that are considered
 STARTS_PER_CALL = 8
+
+
+class _Queue(Queue):
+    """Borrowers that are barred in different ways have different lines, so that none is hidden."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._bars: dict[str, str] = {}  # by job
+
+    def add_barred(self, request: Request, closed: frozenset[int], unfit: frozenset[int]) -> None:
+        self.discard(request.name)
+        self._bars[request.name] = (
+            f"{hash(closed)} {len(unfit)} {int(request.grace_s).bit_length()}"
+        )
+        self.add(request)
+
+    def discard(self, name: str) -> None:
+        if name in self.names:
+            super().discard(name)
+            del self._bars[name]
+
+    def line_of(self, request: Request) -> tuple[int, int, str]:
+        priority, size, kind = super().line_of(request)
+        return priority, size, f"{kind} {self._bars[request.name]}"
 
 
 class Lender:
@@ -33,23 +57,22 @@ class Lender:
 
     def __init__(self, slots: Slots, calendar: Calendar, scene: fit.Scene) -> None:
         self._slots, self._calendar, self._scene = slots, calendar, scene
-        self.borrowers, self.queue = Borrowers(slots), Queue()
+        self.borrowers, self.queue = Borrowers(slots), _Queue()
         self.busy = False
         self.limits: dict[str, int] = {}  # by tenant, the most accelerators that it may borrow
         self.lent_elsewhere: Mapping[str, int] = {}  # likewise, what it has in other pools
         self.unlent = frozenset[int]()  # servers that reservations' CPU jobs need
-        self._graces_s = Counter[float]()  # of those that run or wait
-        self._grace_s: dict[str, float] = {}  # by job
+        self.graces, self._all_graces = Graces(), Graces()  # of those that run, and that wait too
         self.last_tasks: set[str] = set()  # of these only some are left, which are only slots
         self._now_s = -math.inf
 
     def __contains__(self, name: str) -> bool:
-        return name in self._grace_s
+        return name in self._all_graces
 
     @property
     def longest_grace_s(self) -> float:
         """The most that a start can be put off, by any borrower that there is now."""
-        return max(self._graces_s, default=0.0)
+        return self._all_graces.longest_s
 
     def follow(self, view: JobView, leads: bool) -> None:
         """A planner that leads goes by its own plans."""
@@ -61,25 +84,26 @@ class Lender:
             placed = replace(placed, placement=replace(placed.placement, servers=placed.still_on))
         if (job := self.borrowers.running.get(name)) and not (placed and job.is_at(placed, leads)):
             self._end(job, view.ended if leads else None)
-        self._note_grace(name, request)
+        self._all_graces.forget(name)
+        if request:
+            self._all_graces.note(request)
         self.queue.discard(name)
         if request and placed:
             self._follow_running(request, placed)
         elif view.waiting:
-            self.queue.add(view.waiting)
+            self.enqueue(view.waiting)
 
-    def _note_grace(self, name: str, request: Request | None) -> None:
-        if name in self._grace_s:
-            self._graces_s -= Counter([self._grace_s.pop(name)])
-        if request:
-            self._grace_s[name] = request.grace_s
-            self._graces_s[request.grace_s] += 1
+    def enqueue(self, request: Request) -> None:
+        """Also once the calendar closes other servers to a job that waits."""
+        unfit = fit.barred(request, self._scene, "equipment")
+        self.queue.add_barred(request, self._calendar.marked(request).closed, unfit)
 
     def _follow_running(self, request: Request, placed: Placed) -> None:
         if (job := self.borrowers.running.get(request.name)) is None:
             job = Job(request, placed.placement, placed.started_s, placed.plan, placed.profile)
             self._adopt(job)
         job.request, job.started_s = request, placed.started_s
+        self.graces.note(request, placed.started_s)
         self._price(job, max(placed.started_s, placed.saved_s or -math.inf))
         self.borrowers.note(request.name, is_leaving=placed.stopping_s is not None)
 
@@ -92,34 +116,44 @@ class Lender:
     def grow(self) -> None:
         self.borrowers.grow()
 
-    def starts(self, now_s: float, most_grace_s: float) -> Iterator[Job]:
-        """`most_grace_s` is how long the first owner's promise could wait for an eviction."""
+    def starts(self, now_s: float, slack: Slack) -> Iterator[Job]:
         self._now_s, self.busy = now_s, False
         for _ in range(STARTS_PER_CALL):
-            if not (self.queue and (job := self._next(most_grace_s))):
+            if not (self.queue and (job := self._next(slack))):
                 return
             yield job
         self.busy = True
+
+    def wants_all_vacant_servers(self, now_s: float, slack: Slack) -> bool:
+        """Whether borrowers of whole servers wait, and could take all those at once."""
+        self._now_s, width, vacant = now_s, self._slots.width, self.borrowers.vacant()
+        left = int(vacant.sum()) * width
+        for request in self._allowed(max(left, width), slack):
+            if request.fewest >= width and self._open_to(request)[vacant].all():
+                left -= request.accelerators
+                if left <= 0:
+                    return True
+        return False
 
     def explain(self, name: str) -> Waiting | None:
         if (request := self.queue.get(name)) is None:
             return None
         return Waiting("loan limit" if request.fewest > self._allowance(request) else "loan")
 
-    def _next(self, most_grace_s: float) -> Job | None:
+    def _next(self, slack: Slack) -> Job | None:
         slots, vacant = self._slots, self.borrowers.vacant()
         vacant_slots = self.borrowers.vacant_slots()
         most = max(int(vacant.sum()) * slots.width, int(vacant_slots.max()))
-        return self._start_one(self._allowed(most, most_grace_s), vacant, vacant_slots)
+        return self._start_one(self._allowed(most, slack), vacant, vacant_slots)
 
-    def _allowed(self, most: int, most_grace_s: float) -> list[Request]:
+    def _allowed(self, most: int, slack: Slack) -> list[Request]:
         """In order, the foremost that may start on so many accelerators."""
         front = self._front() if most else []
         sized = (it.up_to(min(most, self._allowance(it))) for it in front if it.fewest <= most)
         allowed = [
             each
             for each in sized
-            if each.accelerators <= self._allowance(each) and each.grace_s <= most_grace_s
+            if each.accelerators <= self._allowance(each) and slack.allows(each, self._now_s)
         ]
         return sorted(allowed, key=self._rank)
 
@@ -191,6 +225,7 @@ class Lender:
     def _run(self, job: Job) -> None:
         self.queue.discard(job.request.name)
         self.borrowers.add(job)
+        self.graces.note(job.request, job.started_s)
         self._price(job, job.started_s)
 
     def _price(self, job: Job, saved_s: float) -> None:
@@ -198,3 +233,4 @@ class Lender:
 
     def _end(self, job: Job, ended: Ended | None) -> None:
         self.borrowers.remove(job)
+        self.graces.forget(job.request.name)

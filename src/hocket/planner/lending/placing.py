@@ -25,6 +25,7 @@ from hocket.planner.estimation.run_times import Departures
 from hocket.planner.job import Job
 from hocket.planner.lending.by_rack import ByRack
 from hocket.planner.lending.clearing import Clearer
+from hocket.planner.lending.graces import Slack
 from hocket.planner.lending.lender import Lender
 from hocket.planner.network.features import Features
 from hocket.planner.packing.window import Entry, Window, key_of
@@ -82,20 +83,23 @@ class PlacingLender(Lender):
         self.window.forget_shapes()
         self.window.reconsider()
 
-    def starts(self, now_s: float, most_grace_s: float) -> Iterator[Job]:
+    def starts(self, now_s: float, slack: Slack) -> Iterator[Job]:
         (tried, tried_s), self.busy = self._tried, False
-        is_due = tried != self._scenery() or abs(now_s - tried_s) >= REST_S
+        is_due = tried != self._scenery(slack) or abs(now_s - tried_s) >= REST_S
         if not (self.queue and is_due) or self.clearer.is_under_way(now_s):
             return
         since_s = lengthened(self._vacant_since_s, len(self._slots.rack_of), np.inf)
         self._vacant_since_s = np.where(self.borrowers.vacant(), since_s.clip(max=now_s), np.inf)
-        yield from super().starts(now_s, most_grace_s)
-        self._tried, self.clearer.for_job = (None if self.busy else self._scenery(), now_s), None
+        yield from super().starts(now_s, slack)
+        self._tried, self.clearer.for_job = (
+            (None if self.busy else self._scenery(slack), now_s),
+            None,
+        )
         if not self.busy and self.clearer.is_due(self._vacant_since_s, now_s):
-            waiting = self._allowed(self._slots.idle_servers * self._slots.width, most_grace_s)
+            waiting = self._allowed(self._slots.idle_servers * self._slots.width, slack)
             self.clearer.clear(waiting, self._vacant_since_s, now_s)
         if not self.busy:
-            self.clearer.gather(self._allowed(self._slots.width, most_grace_s), now_s)
+            self.clearer.gather(self._allowed(self._slots.width, slack), now_s)
 
     def _lost_on(self, request: Request, offered: ByRack) -> float:
         """In servers' worth of time."""
@@ -106,9 +110,14 @@ class PlacingLender(Lender):
         drafts = self._placer.drafts(shape, self._placer.holes(offered.counts), 2)
         return drafts[0].lost if drafts else math.inf
 
-    def _scenery(self) -> object:
+    def _scenery(self, slack: Slack) -> object:
         others = dict(self.limits), dict(self.lent_elsewhere), self._calendar.entries, self.unlent
-        return self._slots.changes, self._told, others
+        return (
+            self._slots.changes,
+            self._told,
+            others,
+            min(slack.most_grace_s, self.longest_grace_s),
+        )
 
     def _rank(self, request: Request) -> tuple[float, ...]:
         priority, size, *rest = super()._rank(request)

@@ -63,6 +63,10 @@ class Sparer:
         holders = self._borrowers.holder[server, list(self._slots.free_slots(server))]
         return int(np.count_nonzero(holders == NOBODY)) < accelerators
 
+    def cost_on_s(self, server: int, accelerators: int, now_s: float) -> float:
+        costs_s = self._borrowers.costs_s(now_s)
+        return self._borrowers.cheapest_slots(server, accelerators, costs_s)[0]
+
     def has_vacant_server_but(self, servers: frozenset[int]) -> bool:
         vacant = self._borrowers.vacant()
         vacant[as_array(servers)] = False
