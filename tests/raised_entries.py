@@ -14,7 +14,8 @@ def note(record):
 
 
 def in_logs_of(lab):
-    logs = (node.log.read_text(errors="replace") for node in lab.replicas if node.log.exists())
+    replicas = getattr(lab, "replicas", ())  # one that could not be built has none
+    logs = (node.log.read_text(errors="replace") for node in replicas if node.log.exists())
     return [line for log in logs for line in log.splitlines() if WORDS in line]
 
 

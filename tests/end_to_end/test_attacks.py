@@ -97,12 +97,16 @@ def every_route(job: str) -> Iterator[tuple[str, str, bool, str]]:
         yield route.method, path, route.operator, LEAST_BODIES.get(route.takes, b"{}").decode()
 
 
-def test_no_route_answers_a_stranger_or_a_machine(lab: Lab, job: str) -> None:
+def test_no_route_answers_a_stranger_and_few_a_machine(lab: Lab, job: str) -> None:
+    of_the_site = "/v1/whoami", "/v1/pools", "/v1/servers", "/v1/server-groups"
     extra = [("GET", "/metrics", False, ""), ("GET", "/openapi.json", False, "")]
     for method, path, _, _ in [*every_route(job), *extra]:
         assert ask(lab, None, method, path)[0] == 401
         assert ask(lab, None, method, path, Authorization="Bearer operator-admin~1~9~0")[0] == 401
-        assert ask(lab, Identity.server(0), method, path)[0] == 403
+        for server, its_own in (0, [f"/v1/jobs/{job}"]), (1, []):
+            is_for_hooks = method == "GET" and path in (*of_the_site, *its_own)
+            status = ask(lab, Identity.server(server), method, path)[0]
+            assert status == (200 if is_for_hooks else 403)
         with pytest.raises((ssl.SSLError, ConnectionError)):
             ask(lab, Identity.replica(0), method, path)
 

@@ -192,7 +192,8 @@ def test_a_job_that_has_neighbours_has_no_port_for_them_to_flood(
 ) -> None:
     assert psutil.Process(int(alice.run("echo $PPID"))).net_connections("tcp") == []
     file = Path(address := alice.shim_address()).stat()
-    assert (file.st_uid, file.st_mode & 0o777) == (pwd.getpwnam("nobody").pw_uid, 0o600)
+    rights = 0, pwd.getpwnam("nobody").pw_gid, 0o660  # in a /dev/shm that only the job can reach
+    assert (file.st_uid, file.st_gid, file.st_mode & 0o777) == rights
     assert mallory.run(f"[ -w {address} ] || echo no") == "no\n"
 
 

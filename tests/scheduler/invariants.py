@@ -127,7 +127,8 @@ def _validate_sets(state: State) -> None:
         )
         if job.state != "stopping" and not any(it.restored for it in own):
             waiting = [it for it in own if not (it.is_placed or it.claim)]
-            if job.spec.batch and not job.latest.standby:  # a script outlives another part's limit
+            has_its_script = any(it.is_placed and not it.spec.part.index for it in own)
+            if job.spec.batch and has_its_script and not job.latest.standby:  # which outlives them
                 served = [it for it in waiting if it.spec.part.index and it.state == "held"]
                 waiting = [
                     it for it in waiting if it not in served or it.stop_cause != "time_limit"

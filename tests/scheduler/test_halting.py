@@ -5,7 +5,7 @@ from contextlib import suppress
 import pytest
 
 from hocket.cli import doctor
-from hocket.client import Refused
+from hocket.client import OutcomeUnknown, Refused, Unavailable
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
 from hocket.scheduler.core import machine
@@ -71,6 +71,8 @@ def test_no_replica_carries_on_with_half_an_entry(served, monkeypatch):
 
     monkeypatch.setattr(log_follower, "apply", apply)
     eventually(lambda: has_halted(0) and has_halted(1))
+    with pytest.raises((OutcomeUnknown, Unavailable)):
+        served.client(within_s=1.0).submit(JobSpec(("train",)))
 
 
 def test_a_diverged_replica_says_so_to_callers_and_to_prometheus(served: Served, monkeypatch):
