@@ -201,7 +201,9 @@ def shim(monkeypatch):
 
 
 def test_in_a_job_it_is_registered_until_it_is_closed_and_leaves_no_handler(shim):
-    handler, stops = signal.getsignal(signal.SIGTERM), Stops()
+    handler = signal.SIG_DFL
+    signal.signal(signal.SIGTERM, handler)  # an earlier test may have left one
+    stops = Stops()
     assert stops.asked() is None
     stops.set_objection("x" * 9000)
     shim.wait_for("ready", objection="x" * 512)
@@ -245,6 +247,17 @@ outer_signal.TO_HEED_S, open_one = 0, stops.Stops()
 signal.raise_signal(signal.SIGTERM), time.sleep(600)
 """
     assert subprocess.run([sys.executable, "-c", script], timeout=60).returncode == 143
+
+
+def test_nor_does_one_that_was_dropped_unclosed(shim):
+    script = """
+import signal
+from hocket.gate.stops import Stops
+Stops()
+Stops()
+signal.raise_signal(signal.SIGTERM)
+"""
+    assert subprocess.run([sys.executable, "-c", script], timeout=60).returncode == -signal.SIGTERM
 
 
 @needs("torch")

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 import traceback
+import weakref
 from collections.abc import Callable
 from typing import Literal
 
@@ -26,25 +27,31 @@ Stage = Literal["unseen", "saving", "saved"]  # the second also while its shim i
 
 class OuterSignal(WarningSignal):
     def __init__(self, stage: Callable[[], Stage], leave: Callable[[], object]) -> None:
+        """`stage` is a method. Its owner may be dropped, and the signal is then fatal again."""
         super().__init__(signal.SIGTERM)
-        self._stage, self._leave = stage, leave
+        self._stage, self._leave = weakref.WeakMethod(stage), leave
 
     def catch(self) -> None:
         """Unless the script has its own way with it."""
-        if signal.getsignal(self.number) == signal.SIG_DFL:
+        handler = signal.getsignal(self.number)
+        if handler == signal.SIG_DFL or isinstance(getattr(handler, "__self__", None), OuterSignal):
+            self._earlier_handler = signal.SIG_DFL
             super().catch()
 
     def _note(self, *_: object) -> None:
-        if not self.has_come:
+        if not (stage := self._stage()):
+            self.release()
+            signal.raise_signal(self.number)
+        elif not self.has_come:
             self.has_come = True
-            threading.Thread(target=self._see_to_the_end, daemon=True).start()
+            threading.Thread(target=self._see_to_the_end, args=[stage], daemon=True).start()
 
-    def _see_to_the_end(self) -> None:
+    def _see_to_the_end(self, present_stage: Callable[[], Stage]) -> None:
         stage, since_s = "unseen", time.monotonic()
         limits_s = {"unseen": TO_HEED_S, "saved": TO_BE_ASKED_S}
         while stage == "saving" or time.monotonic() < since_s + limits_s[stage]:
             time.sleep(_POLL_S)
-            if (now := self._stage()) != stage:
+            if (now := present_stage()) != stage:
                 stage, since_s = now, time.monotonic()
         self._leave()
 
