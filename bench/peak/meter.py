@@ -65,6 +65,13 @@ class Meter:
         self._samples += self._reader.feed(self._file.read())
         return list(self._samples[-1][1]) if self._samples else []
 
+    def last_seen_s(self, pid: int) -> float:
+        self.processes()
+        seen = (
+            s for s, all_ in reversed(self._samples) if any(it.endswith(f" {pid}") for it in all_)
+        )
+        return next(seen, 0.0)
+
     def cores(self, kind: str, from_s: float, to_s: float) -> list[float]:
         """Of each process of this kind, the busiest first."""
         used, took_s = Counter[str](), 0.0

@@ -1,7 +1,8 @@
 """`hocket`, with a best-fit that takes servers in order, and leaves out a tenth at random.
 
-The real ones would take a quarter of an hour to fill the site. As a replica this module names
-itself as the planner's program, which is given only its policy.
+Borrowers get the last servers that are left, so the wide job has idle ones near it, and restarts
+with no eviction. The real policies would take a quarter of an hour to fill the site. As a replica
+this module names itself as the planner's program, which is given only its policy.
 """
 
 import itertools
@@ -9,6 +10,9 @@ import logging
 import random
 import runpy
 import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
 
 from bench.scale.wide import VICTIM
 from hocket.entry_points import hocket
@@ -19,18 +23,31 @@ LEFT_OUT = 0.1
 
 
 def _plan() -> None:
+    from hocket.planner.lending.lender import Lender
     from hocket.planner.policies.baselines import BestFit
 
-    order = (n for n in itertools.count() if n == VICTIM or random.random() > LEFT_OUT)
+    orders = defaultdict[str, Iterator[int]](  # by pool
+        lambda: (n for n in itertools.count() if n == VICTIM or random.random() > LEFT_OUT)
+    )
     usual = BestFit.choose
 
     def choose(self: BestFit, request: Request) -> list[int]:
         if (shared := self.slots.fullest_shared(request.accelerators)) is not None:
             return [shared]
+        order = orders[self.cluster.pool(None).name]
         servers = list(itertools.islice(order, self.cluster.servers_for(request.accelerators)))
         return servers if servers[-1] < self.cluster.servers else usual(self, request)
 
-    BestFit.choose = choose  # type: ignore[method-assign]
+    def lend(self: Lender, jobs: list[Request], vacant: Any, vacant_slots: Any) -> Any:
+        for request in jobs:
+            if job := self._join(request, vacant_slots * ~vacant):
+                return job
+            wanted = self._slots.servers_for(request.accelerators)
+            if len(servers := vacant.nonzero()[0][-wanted:].tolist()) == wanted:
+                return self._start(request, servers)
+        return None
+
+    BestFit.choose, Lender._start_one = choose, lend  # type: ignore[method-assign]
     runpy.run_module(planner_process.HOST, run_name="__main__")
 
 

@@ -1,110 +1,65 @@
-"""The full site: its shape, how it is filled and saved, and how a saved one is set up again."""
+"""The running site: its processes, and the requests that scenes make of it."""
 
 import asyncio
 import dataclasses
 import math
-import pickle
-import shutil
 import signal
 import sys
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any
 
 import psutil
 from msgspec import json
 
-from bench.peak import fleet, trunks
+from bench.peak import fleet, planner_host, replica, trunks
+from bench.peak.load import Load
+from bench.peak.promises import Due, Entry
+from bench.peak.shape import REPLICAS, Shape
+from bench.peak.tasks import Tasks
 from bench.scale.fleet import Orders
 from bench.scale.replicas import Replicas
-from bench.scale.rig import ACCELERATORS, PATIENCE_S, SERVERS_PER_RACK, Rig, say
-from bench.scale.users import Call
-from bench.scale.wide import MOST_SERVERS, VICTIM, submit_wide
-from hocket.lab.processes import kill, send_signal
+from bench.scale.rig import PATIENCE_S, Rig
+from bench.scale.users import OPERATOR, Call
+from bench.scale.wide import VICTIM
+from hocket.client.caller import WORTH_ANOTHER_TRY
+from hocket.lab.processes import send_signal
 from hocket.lab.reaper import Reaper
 from hocket.model import api, routes
-from hocket.model.cluster import Cluster
-from hocket.site.cluster_file import format_cluster
+from hocket.model.calendar_api import NewReservation
+from hocket.model.routes import Gives, Route
+from hocket.model.spec import JobSpec, new_key
 from hocket.site.config import Site
-from hocket.site.create import create_site, local_relays, local_replicas
 
-FULL_SIZE = 100_000
-PEOPLE = [f"user{number:03}" for number in range(2000)]  # the first are those who submit
-REPLICAS = 3
-SERVERS_A_RELAY = 8000
-SERVERS_A_POD = 512
-CORES, CORE_OVERSUBSCRIPTION, NIC_GBPS = 32, 7, 400
-HALL = 8000  # servers that lose power together
-USUAL_MIX = 0.72  # of all accelerators, beside the wide job
-MOST_IN_A_FLEET = 4200
-AT_ONCE = 20_000  # jobs in the queue, while it fills
-EARLY_REPORTS_S = 35.0  # a new job of one server reports more often for so long
 SHORT_JOB_S = 5.0
-LOOK_S = 0.5
-
-
-class Shape(NamedTuple):
-    """A site under the full size has a wide job and a hall in proportion."""
-
-    servers: int
-
-    @property
-    def relays(self) -> int:
-        return max(3, self.servers // SERVERS_A_RELAY)
-
-    @property
-    def wide(self) -> int:
-        return MOST_SERVERS * min(self.servers, FULL_SIZE) // FULL_SIZE
-
-    @property
-    def hall(self) -> range:
-        first = self.servers * 2 // 5
-        return range(first, first + HALL * min(self.servers, FULL_SIZE) // FULL_SIZE)
-
-    def cluster(self) -> Cluster:
-        in_a_rack = 32 if self.servers % SERVERS_PER_RACK else SERVERS_PER_RACK
-        racks, in_a_pod = self.servers // in_a_rack, SERVERS_A_POD // in_a_rack
-        cluster = Cluster.regular(racks, in_a_rack, spines=8, hash_known=False, oversubscription=1)
-        if racks <= in_a_pod:
-            return cluster
-        gbps = in_a_pod * in_a_rack * NIC_GBPS / CORE_OVERSUBSCRIPTION / CORES
-        return cluster.with_pods([rack // in_a_pod for rack in range(racks)], CORES, gbps)
-
-    def fleets(self, servers: Iterable[int]) -> list[list[int]]:
-        """Where they can, a fleet's agents prefer the same relay, which makes for long batches."""
-        count = math.ceil(len(servers := list(servers)) / MOST_IN_A_FLEET)
-        count = count if count < self.relays else math.ceil(count / self.relays) * self.relays
-        return [[server for server in servers if server % count == n] for n in range(count)]
-
-    def create(self, folder: Path) -> Site:
-        """The fleets issue their own servers' credentials, side by side."""
-        replicas, relays = local_replicas(REPLICAS), local_relays(self.relays)
-        site = create_site(folder, Cluster.regular(1, 1), replicas, users=PEOPLE, relays=relays)
-        site.cluster_file.write_text(format_cluster(self.cluster()))
-        return site
+LOOK_S, GLANCE_S = 0.5, 10.0
+ROOT = str(Path(__file__).parents[2])
 
 
 class Stream:
     """Short jobs of the usual mix, submitted at random moments."""
 
     def __init__(self, rig: "PeakRig") -> None:
-        self._rig, self._first = rig, len(rig.users.calls)
+        self._rig, self.began_s = rig, time.time()
+        self.sent: list[tuple[float, asyncio.Task[Call[api.Acknowledgement]]]] = []
 
     @property
-    def calls(self) -> list[Call[api.Acknowledgement]]:
-        return [it for it in self._rig.users.calls[self._first :] if it.route is routes.SUBMIT]
+    def acknowledged(self) -> list[Call[api.Acknowledgement]]:
+        return [it.result() for _, it in self.sent if it.done() and it.result().succeeded]
 
     def acks_ms(self) -> list[float]:
         """One that has not come counts with its wait so far."""
         now_s = time.time()
-        return [1000 * ((it.answered_s or now_s) - it.intended_s) for it in self.calls]
+        return [
+            it.result().latency_ms if it.done() else 1000 * (now_s - at_s) for at_s, it in self.sent
+        ]
 
     def starts(self) -> list[tuple[float, float]]:
         """Of the jobs that have started: when each was submitted, and when it did."""
         started_s = self._rig.observer.started_s
-        jobs = ((call.intended_s, call.result.job) for call in self.calls if call.succeeded)
+        jobs = ((call.intended_s, call.result.job) for call in self.acknowledged)
         return [(sent_s, started_s[job]) for sent_s, job in jobs if job in started_s]
 
     def has_caught_up(self, since_s: float) -> bool:
@@ -117,15 +72,26 @@ class PeakRig(Rig):
     ) -> None:
         super().__init__(site, shape.servers, folder, reaper, seed, load)
         self.shape, self.folder = shape, folder
+        self.work, self.tasks = Load(shape, self.traffic, load), Tasks(self.observer)
         self.present = shape.servers
-        self.wide_job, self.epoch = "", 0
+        self.wide_job = self.held_job = ""
         self.replicas = Replicas(site, range(REPLICAS), folder, reaper, range(shape.relays))
+        for node in self.replicas.nodes.values():
+            node.command[2] = replica.__name__
+            node.environment = {"PYTHONPATH": ROOT, planner_host.FOLDER: str(folder)}
         for relay in self.replicas.relays.values():
             relay.command[2] = trunks.__name__
-        self.cap_s = PATIENCE_S  # for a cold start or a storm
-        self.is_paused = False
+        self.cap_s = PATIENCE_S  # for which a scene awaits its outcome
+        self.pauses_s: list[tuple[float, float]] = []  # of all agents: from when, and until when
         self.hall: list[psutil.Process] = []
         self.pending: list[asyncio.Task[Call[api.Acknowledgement]]] = []
+        self.undo: list[Callable[[], Awaitable[object]]] = []  # what scenes have left behind
+        self.last_view: api.ClusterView | None = None
+        self.epoch = 0  # the newest that a view has shown
+        self.leaders_killed_s: list[float] = []
+        self.entries: list[Entry] = []
+        self.dues: list[Due] = []
+        self.lost_servers: set[int] = set()
 
     async def prepare(self, name: str, groups: Sequence[list[int]]) -> list[psutil.Process]:
         """Fleets that are ready to `boot`."""
@@ -149,38 +115,55 @@ class PeakRig(Rig):
         self.fleets = await self.prepare("fleet", [[VICTIM], *in_hall, *shape.fleets(others)])
         self.hall = self.fleets[1 : 1 + len(in_hall)]
 
-    async def fill_quickly(self) -> None:
-        for node in self.replicas.nodes.values():
-            node.command[2], node.environment = "bench.peak.quick_fill", {"PYTHONPATH": _ROOT}
-            node.command[node.command.index("--policy=hocket")] = "--policy=best-fit"
-        self.replicas.start()
-        await self.prepare_all()
-        boot(self.fleets)
-        await self.until_up(self.servers)
-        held = sum(relay.agents for relay in (await self.view()).relays)
-        say(f"{self.servers} servers are up, and relays hold {held}")
-        wide = await submit_wide(self, self.shape.wide)
-        await self.until_started([wide])
-        jobs, held = [], 0
-        while held < USUAL_MIX * self.servers * ACCELERATORS:
-            jobs.append(self.traffic.job())
-            held += jobs[-1][1].accelerators
-        jobs.sort(key=lambda job: job[1].accelerators <= ACCELERATORS)  # these settle sooner
-        for first in range(0, len(jobs), AT_ONCE):
-            await self.run_all(jobs[first : first + AT_ONCE])
-            say(f"{len(self.observer.running)} jobs run")
-        await asyncio.sleep(self.load * EARLY_REPORTS_S)
-        self.wide_job, self.epoch = wide.result.job, (await self.view()).epoch
+    async def insist(
+        self,
+        route: Route[Any, Gives],
+        given: api.Input = api.Input(),  # noqa: B008 (it is frozen)
+        user: str = OPERATOR,
+        job: str = "",
+        or_done: Container[api.ProblemCode] = (),
+        **path: str,
+    ) -> Call[Gives]:
+        """Asks until it is served, or refused with a code that says an earlier try was."""
+        route = dataclasses.replace(route, path=route.path.format(**path)) if path else route
+        async with asyncio.timeout(max(self.cap_s, PATIENCE_S)):
+            while True:
+                call = await self.users.call(route, user, given, job)
+                if not isinstance(call.answer, api.Problem) or call.answer.code in or_done:
+                    return call
+                if call.answer.code not in WORTH_ANOTHER_TRY:
+                    raise RuntimeError(f"{route.summary}: {call.answer.message}")
+                await asyncio.sleep(LOOK_S)
+
+    async def submit(self, user: str, *parts: JobSpec) -> Call[api.Acknowledgement]:
+        given = api.Submission(new_key(), parts[0], parts[1:])
+        return await self.insist(routes.SUBMIT, given, user)
+
+    async def reserve(self, wanted: NewReservation) -> Entry:
+        call = await self.insist(routes.RESERVE, wanted, or_done={"conflict"})
+        self.entries.append(entry := Entry(wanted, call.answered_s))
+        return entry
+
+    async def tidy(self) -> None:
+        while self.undo:
+            await self.undo[-1]()
+            self.undo.pop()
 
     async def view(self) -> api.ClusterView:
-        async with asyncio.timeout(PATIENCE_S):
-            while not (call := await self.users.call(routes.CLUSTER)).succeeded:  # noqa: ASYNC110
-                await asyncio.sleep(1)
-        return call.result
+        self.last_view = view = (await self.insist(routes.CLUSTER)).result
+        self.epoch = max(self.epoch, view.epoch)
+        return view
+
+    async def glance(self, within_s: float = GLANCE_S) -> api.ClusterView | None:
+        """The last view that there was, if the site does not answer in time."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(within_s):
+                await self.view()
+        return self.last_view
 
     async def until_view(self, holds: Callable[[api.ClusterView], bool], limit_s: float) -> bool:
         with suppress(TimeoutError):
-            async with asyncio.timeout(limit_s):
+            async with asyncio.timeout(limit_s if limit_s < math.inf else None):
                 while not holds(await self.view()):  # noqa: ASYNC110
                     await asyncio.sleep(LOOK_S)
                 return True
@@ -189,63 +172,51 @@ class PeakRig(Rig):
     async def all_up_within(self, limit_s: float) -> bool:
         return await self.until_view(lambda it: it.servers.get("up", 0) >= self.present, limit_s)
 
+    def spare_elections(self) -> int:
+        """The epoch, less one for each fault that has taken a leader."""
+        self.observer.catch_up()
+        return max(self.epoch, *self.observer.epochs, 0) - len(self.leaders_killed_s)
+
+    @property
+    def is_paused(self) -> bool:
+        return bool(self.pauses_s) and self.pauses_s[-1][1] == math.inf
+
     def pause_agents(self) -> None:
         """So that replicas which they overwhelm can answer."""
-        self.is_paused = True
+        if not self.is_paused:
+            self.pauses_s.append((time.time(), math.inf))
         send_signal(self.fleets, signal.SIGSTOP)
 
-    def save(self, saved: Path) -> None:
-        """It ends the site as a power cut of the replicas' machines would."""
-        kill(self.replicas.processes(self.replicas.nodes, store=True))
-        send_signal(self.fleets, signal.SIGTERM)
-        psutil.wait_procs(self.fleets)
-        for file in *self.folder.glob("*.records"), *self.folder.glob(f"*{fleet.SAVED}"):
-            shutil.move(file, saved)
-        for node in self.replicas.nodes.values():
-            (saved / node.name).mkdir()
-            shutil.move(node.data, saved / node.name)
-        calls = [dataclasses.replace(call, route=None) for call in self.users.calls]  # type: ignore[arg-type]
-        (saved / _NOTES).write_bytes(pickle.dumps((self.wide_job, self.epoch, calls)))
-
-    async def restore(self, saved: Path) -> None:
-        """All is then ready for a cold start."""
-        left_out = shutil.ignore_patterns("site", _NOTES, "*.pid")
-        shutil.copytree(saved, self.folder, ignore=left_out, dirs_exist_ok=True)
-        await self.prepare_all()
-        self.wide_job, self.epoch, self.users.calls = pickle.loads((saved / _NOTES).read_bytes())
-        for call in self.users.calls:
-            call.route = routes.SUBMIT
+    def resume_agents(self) -> None:
+        send_signal(self.fleets, signal.SIGCONT)
+        self.pauses_s[-1] = self.pauses_s[-1][0], time.time()
 
     @asynccontextmanager
-    async def stream(self, per_s: float) -> AsyncIterator[Stream]:
+    async def stream(
+        self, per_s: float, accelerators: int | None = None, **fields: Any
+    ) -> AsyncIterator[Stream]:
+        stream, size = Stream(self), 1 if self.load < 1 else accelerators
+
         async def submit() -> None:
             at_s = time.time()
             while True:
                 at_s += self.traffic.random.expovariate(per_s)
                 await asyncio.sleep(at_s - time.time())
-                job = self.traffic.job(1 if self.load < 1 else None, lasts_s=SHORT_JOB_S)
-                call = self.users.submit(*job, min(at_s, time.time()))
-                self.pending.append(asyncio.create_task(call))
+                job, sent_s = self.work.visit(size, SHORT_JOB_S, **fields), min(at_s, time.time())
+                self.pending.append(asyncio.create_task(self.users.submit(*job, sent_s)))
+                stream.sent.append((sent_s, self.pending[-1]))
 
         submitting = asyncio.create_task(submit())
         try:
-            yield Stream(self)
+            yield stream
         finally:
             submitting.cancel()
-
-
-_NOTES = "notes.pickle"
-_ROOT = str(Path(__file__).parents[2])
-
-
-def is_saved(saved: Path) -> bool:
-    return (saved / _NOTES).exists()
 
 
 def boot(fleets: Iterable[psutil.Process]) -> None:
     send_signal(fleets, signal.SIGUSR1)
 
 
-def leader_in(view: api.ClusterView) -> int:
-    """The first replica, if none leads."""
-    return next((n for n, replica in enumerate(view.replicas) if replica.leader), 0)
+def leader_in(view: api.ClusterView | None) -> int:
+    """The first replica, if none is known to lead."""
+    return next((n for n, it in enumerate(view.replicas if view else ()) if it.leader), 0)

@@ -2,15 +2,18 @@
 
 import time
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from bench.peak.limits import Limits
 from bench.peak.meter import Meter
 from bench.peak.site import PeakRig, Stream, leader_in
 from bench.scale.records import Entered
 from bench.scale.rig import percentile, say
 
 NOTED_S = 0.5  # an agent may obey its first orders before it notes that it is in
+SHORTEST_S = 0.5  # of a span whose shares are shown
+LEADER_NAMED_S = 1.0  # or the one that last led is taken for it
 
 Figure = float | str  # such as "over 60", where a wait was cut short
 Figures = dict[str, Figure]
@@ -28,37 +31,64 @@ def spread(values: Sequence[float]) -> str:
 class Timetable:
     rig: PeakRig
     meter: Meter
-    limits_s: Mapping[str, float]
+    limits: Limits
     lines: list[str] = field(default_factory=list)
 
     def note(self, line: str) -> None:
         say(line)
         self.lines.append(line)
 
-    def requests(self, name: str, stream: Stream) -> None:
+    def took(self, took_s: float, is_whole: bool, limit_s: float) -> None:
+        self.note(f" took {figure(took_s, is_whole)} s; limit {limit_s:.2f} s")
+
+    async def requests(self, stream: Stream) -> None:
         starts_ms = [1000 * (at_s - sent_s) for sent_s, at_s in stream.starts()]
-        self.note(f"{name} p50/p99: ack {spread(stream.acks_ms())}, start {spread(starts_ms)}")
+        acks = f"ack {spread(stream.acks_ms())} (limit {1000 * self.limits.ack_s:.1f} ms)"
+        self.note(f" p50/p99: {acks}, start {spread(starts_ms)}")
+        await self.spent("meanwhile", stream.began_s, time.time())
+
+    async def spent(self, words: str, from_s: float, to_s: float) -> None:
+        """The shares are of the replica that leads now."""
+        if to_s - from_s > SHORTEST_S:
+            leader = leader_in(await self.rig.glance(LEADER_NAMED_S))
+            shares, cores = self.meter.shares(leader, from_s, to_s), self.meter.others(from_s, to_s)
+            self.note(f"  {words}, leader: {shares}; cores: {cores}")
+
+    async def marks(
+        self,
+        what: str,
+        began_s: float,
+        done_s: Iterable[float],
+        count: int,
+        busy_from_s: float = 0,
+        end_s: float = 0,
+    ) -> float:
+        """Returns when the tail began. Shares count from `busy_from_s`, and may run to `end_s`."""
+        cut_s, times_s = time.time(), sorted(done_s)
+        counts = (max(1, round(share * count)) for share in (0.5, 0.9, 1))
+        marks_s = [times_s[some - 1] if some <= len(times_s) else cut_s for some in counts]
+        marks = "/".join(str(figure(round(at_s - began_s, 1), at_s < cut_s)) for at_s in marks_s)
+        self.note(f" {what}: {len(times_s)} of {count}; 50%/90%/last {marks} s")
+        await self.spent("to 90%", max(began_s, busy_from_s), marks_s[1])
+        await self.spent("then", marks_s[1], max(marks_s[2], end_s))
+        return marks_s[1]
 
     async def phase(
-        self, name: str, began_s: float, done_s: Mapping[int, float], servers: int, end_s: float = 0
+        self,
+        what: str,
+        began_s: float,
+        done_s: Mapping[int, float],
+        servers: int,
+        end_s: float = 0,
+        busy_from_s: float = 0,
     ) -> None:
-        """`done_s` is by server. The phase may go on after its last server, until `end_s`."""
-        cut_s, times_s = time.time(), sorted(done_s.values())
-        counts = (max(1, round(share * servers)) for share in (0.5, 0.9, 1))
-        marks_s = [times_s[count - 1] if count <= len(times_s) else cut_s for count in counts]
-        marks = "/".join(str(figure(round(at_s - began_s, 1), at_s < cut_s)) for at_s in marks_s)
-        view = await self.rig.view()
-        leader, direct = leader_in(view), sum(replica.agents for replica in view.replicas)
-        limit = f"limit {self.limits_s[name]:.1f} s"
-        now = f"{direct} at replicas, {self.rig.present - view.servers.get('up', 0)} not up"
-        self.note(f"{name}: servers 50%/90%/last {marks} s; {limit}; {now}")
-        spans = {"to 90%": (began_s, marks_s[1]), "then": (marks_s[1], max(marks_s[2], end_s))}
-        for words, span in spans.items():
-            if span[1] - span[0] > 0.5:
-                shares, cores = self.meter.shares(leader, *span), self.meter.others(*span)
-                self.note(f" {words}, leader: {shares}; cores: {cores}")
-        if last := {server for server, at_s in done_s.items() if at_s > marks_s[1]}:
-            self.note(f" the last: {self._why(last, done_s, began_s)}")
+        """As `marks`, where `done_s` is by server."""
+        tail_s = await self.marks(what, began_s, done_s.values(), servers, busy_from_s, end_s)
+        if last := {server for server, at_s in done_s.items() if at_s > tail_s}:
+            self.note(f"  the last: {self._why(last, done_s, began_s)}")
+        if view := await self.rig.glance():
+            direct, up = sum(it.agents for it in view.replicas), view.servers.get("up", 0)
+            self.note(f"  now {direct} agents are at replicas, and {self.rig.present - up} not up")
 
     def _why(self, last: set[int], done_s: Mapping[int, float], began_s: float) -> str:
         """Where they were, how often they had connected, and how long they waited after that."""

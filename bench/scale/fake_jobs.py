@@ -3,7 +3,7 @@
 A task loops in real time under the real gate rule, with the jitter of its true profile, and its
 loops are summarised by the agent's own code. Those of a task with no turns are drawn many at once.
 Its bursts meet no network, so they never collide. Its flows are those of its declared pattern, over
-spines drawn at random.
+spines drawn at random. A borrower uses its whole grace, and a stoppable job saves for as long.
 """
 
 import asyncio
@@ -22,9 +22,11 @@ from bench.scale.records import Began, Ended, Planned, Recorder
 from hocket.agent.core.events import (
     ApplyPlan,
     Event,
+    PrepareStop,
     StartTask,
     StopTask,
     Survivor,
+    TaskAnswered,
     TaskGone,
     TaskId,
     TaskInstruction,
@@ -55,6 +57,7 @@ from hocket.model.use import Consumed, TaskUse, UseReport
 
 TERMINATED = 143
 
+_SAVED = Exit("exited", 0, save="in_time", checkpoint_changed=True)
 _NORMALS = [random.gauss() for _ in range(100_000)]
 
 
@@ -69,6 +72,7 @@ class _Task:
     def __init__(self, launch: Launch) -> None:
         self.truth = json.decode(launch.spec.command[-1], type=Truth)
         self._timing = timing_of(launch)
+        self.leaves_s = launch.spec.grace_s * (launch.spec.borrow or launch.spec.stoppable)
         self.flows = _flows_of(launch)
         self.began_s, self.reported = time.monotonic(), Reported()
         self.activity = Activity([], latest=TaskUse(working=len(launch.slots), memory_mib=900_000))
@@ -176,8 +180,11 @@ class FakeRunner:
             case ApplyPlan(launch):
                 self.tasks[TaskId(launch.job, launch.attempt)].replan(launch)
                 self._record_plan(launch)
-            case StopTask(name):
-                asyncio.get_running_loop().call_soon(self._end, name, TERMINATED)
+            case PrepareStop(name, stop):
+                asyncio.get_running_loop().call_soon(self._tell, TaskAnswered(name, stop))
+            case StopTask(name, save=save) if task := self.tasks.get(name):
+                end = _SAVED if save else Exit("exited", TERMINATED)
+                asyncio.get_running_loop().call_later(task.leaves_s, self._end, name, end)
 
     def measure(self, name: TaskId) -> Measurement | None:
         if not (task := self.tasks.get(name)):
@@ -208,16 +215,17 @@ class FakeRunner:
         self._record_plan(launch)
         loop.call_soon(self._tell, TaskStarted(name))
         if task.truth.lasts_s is not None:
-            loop.call_later(task.truth.lasts_s, self._end, name, 0)
+            loop.call_later(task.truth.lasts_s, self._end, name, Exit("exited", 0))
 
     def _record_plan(self, launch: Launch) -> None:
         plan = launch.job, launch.attempt, launch.version, launch.plan
         self._recorder.write(Planned(time.time(), self._server, *plan))
 
-    def _end(self, name: TaskId, code: int) -> None:
+    def _end(self, name: TaskId, end: Exit) -> None:
         if self.tasks.pop(name, None):
+            code = end.code or 0
             self._recorder.write(Ended(time.time(), self._server, name.job, name.attempt, code))
-            self._tell(TaskGone(name, Exit("exited", code)))
+            self._tell(TaskGone(name, end))
 
 
 class FakeMeter:

@@ -5,9 +5,10 @@ stand in for them: `disturbed_jobs`, `failover_s` and the times to start. P10 is
 and empty disks, and no node loses its disk here, so it is not judged at all.
 """
 
+import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -19,20 +20,36 @@ from bench.scale.users import WITHIN_S, Call
 from hocket.model import api, routes
 from hocket.model.plan import Plan
 from hocket.model.routes import ANSWER_WITHIN_S
+from hocket.model.spec import JobSpec
 from tests.faults import records as checked
 from tests.faults.checkers import CHECKERS
-from tests.faults.history import History, grouped
+from tests.faults.history import History, element_of, grouped, part_of
 
 PROMISES = ("P1", "P2", "P3", "P4", "P5", "P6", "P8", "P9")
 REMEMBERED_JOBS = 77_000  # finished ones: the history's 150 MB hold 77,950 of this traffic's
+LOOKS_AT_ONCE = 4
 _VERBS: dict[object, checked.Verb] = {routes.STATUS: "status", routes.CANCEL: "cancel"}
 
 
 async def violations(rig: Rig) -> int:
     """Asks once more for every job that was ever acknowledged, and judges the whole run."""
-    found = [call for user in USERS async for call in _last_look(rig, user)]
+    found = await last_look(rig)
+    return counted(judge(rig.users.calls, found, rig.observer.records), rig, found)
+
+
+async def last_look(rig: Rig) -> list[checked.Call]:
+    users, found = iter({call.user for call in rig.users.calls}.intersection(USERS)), []
+
+    async def look() -> None:
+        for user in users:
+            found.extend([call async for call in _jobs_of(rig, user)])
+
+    await asyncio.gather(*(look() for _ in range(LOOKS_AT_ONCE)))
     rig.observer.catch_up()
-    broken = judge(rig.users.calls, found, rig.observer.records)
+    return found
+
+
+def counted(broken: list[str], rig: Rig, found: list[checked.Call]) -> int:
     for sentence in broken[:20]:
         say(sentence)
     say(f"{len(broken)} violations in {len(rig.users.calls)} calls about {len(found)} jobs")
@@ -40,17 +57,52 @@ async def violations(rig: Rig) -> int:
 
 
 def judge(
-    made: list[Call[Any]], found: list[checked.Call], seen: list[records.Record]
+    made: list[Call[Any]],
+    found: list[checked.Call],
+    seen: list[records.Record],
+    faults: Sequence[checked.Fault] = (),
+    within_s: float = WITHIN_S,
 ) -> list[str]:
-    calls = [*_client_records(made), *found]
+    """`faults` are those that the servers cannot see. Each call had `within_s` for its tries."""
+    asked = list(_client_records(made, within_s))
+    keys = _keys_of_members(asked)
+    found = [replace(call, key=keys.get(call.job, call.key)) for call in found]
+    calls = [*asked, *found]
     expired_s = _expiries_s(calls, seen, made)
     calls = [
         call
         for call in calls + _missing(calls, found)
         if call.code != "not_found" or call.answered_s < expired_s.get(call.job, math.inf)
     ]
-    history = History([checked.Setup(()), *calls, *_server_records(seen)])
+    stops = checked.Window("stops", 0.0, math.inf)
+    history = History([checked.Setup(()), stops, *faults, *calls, *_server_records(seen, keys)])
     return [f"{name}: {what}" for name in PROMISES for what in CHECKERS[name](history)]
+
+
+def _keys_of_members(calls: list[checked.Call]) -> dict[str, str]:
+    """By job. To the checkers, each element of an array and part of a set has a key of its own."""
+    keys = {}
+    for call in calls:
+        if call.job and call.order:
+            for index in range(call.order.elements):
+                keys[element_of(call.job, index)] = element_of(call.key, index)
+            for index in range(call.order.parts):
+                keys[str(int(call.job) + index)] = part_of(call.key, index)
+    return keys
+
+
+def _order(spec: JobSpec) -> checked.Order:
+    """An array's indexes must begin at 0, and have no gap."""
+    return checked.Order(
+        servers=math.ceil(spec.accelerators / ACCELERATORS),
+        restarts=spec.restarts,
+        stoppable=spec.stoppable,
+        names_checkpoint=bool(spec.checkpoint),
+        elements=int(spec.array.removeprefix("0-")) + 1 if spec.array else 0,
+        borrow=spec.borrow,
+        parts=spec.part.count if spec.part else 0,
+        fail_apart=bool(spec.part and spec.part.fail_apart),
+    )
 
 
 def _expiries_s(
@@ -88,7 +140,7 @@ def _share(counts: list[int]) -> int:
     return REMEMBERED_JOBS
 
 
-async def _last_look(rig: Rig, user: str) -> AsyncIterator[checked.Call]:
+async def _jobs_of(rig: Rig, user: str) -> AsyncIterator[checked.Call]:
     query = api.JobQuery(limit=1000)
     while True:
         call = await rig.users.call(routes.JOBS, user, query)
@@ -110,18 +162,15 @@ def _missing(calls: list[checked.Call], found: list[checked.Call]) -> list[check
     ]
 
 
-def _client_records(calls: list[Call[Any]]) -> Iterator[checked.Call]:
+def _client_records(calls: list[Call[Any]], within_s: float) -> Iterator[checked.Call]:
     keys: dict[str, str] = {}
     for call in (call for call in calls if call.route is not routes.WHY):
         answer, times_s = call.answer, (call.sent_s, call.answered_s)
         if isinstance(call.given, api.Submission):
-            spec = call.given.spec
-            servers = math.ceil(spec.accelerators / ACCELERATORS)
-            order = checked.Order(servers=servers, restarts=spec.restarts)
-            record = checked.Call("submit", call.given.key, *times_s, order=order)
+            record = checked.Call("submit", call.given.key, *times_s, order=_order(call.given.spec))
         else:
             record = checked.Call(_VERBS[call.route], keys[call.job], *times_s, job=call.job)
-        record = replace(record, within_s=WITHIN_S + ANSWER_WITHIN_S)
+        record = replace(record, within_s=within_s + ANSWER_WITHIN_S)
         match answer:
             case api.Acknowledgement(job, duplicate):
                 keys[job] = record.key
@@ -141,7 +190,9 @@ def _seen(job: api.JobSummary) -> checked.Seen:
     return seen
 
 
-def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | checked.Verdict]:
+def _server_records(
+    all_: list[records.Record], keys: dict[str, str]
+) -> Iterator[checked.Record | checked.Verdict]:
     alive: dict[tuple[int, str, int], str] = {}
     for number, one in enumerate(all_):
         if isinstance(one, records.Audited):
@@ -154,13 +205,15 @@ def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | che
         if isinstance(one, records.Left):
             # It excuses an attempt that was withdrawn. A partition would also excuse one that ran.
             yield checked.Fault("pause", one.at_s, one.at_s + one.for_s, (one.server,))
+            if one.for_s:
+                yield checked.Fault("power cut", one.at_s, one.at_s + one.for_s, (one.server,))
             continue
         process = alive.setdefault(place := (one.server, one.job, one.attempt), str(number))
         match one:
             case records.Began():
                 alive[place] = process = str(number)
                 rank = one.job, one.attempt, one.node_rank, one.server, one.servers, one.slots
-                yield checked.Started(process, one.at_s, one.key, *rank)
+                yield checked.Started(process, one.at_s, keys.get(one.job, one.key), *rank)
             case records.Planned(plan=Plan(turns)):
                 first_turn_ms = turns.shift_ms if turns else 0.0
                 yield checked.Looped(process, one.at_s, one.version, turns, first_turn_ms)

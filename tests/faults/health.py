@@ -35,7 +35,7 @@ def ailing(site: Site, clients: Clients, servers: int) -> str:
                 return f"{relay.name} {trouble}"
             if relay.agents < shares[number]:
                 return f"{relay.name} has only {relay.agents} agents"
-    if missing := set(range(len(site.replicas))) - asyncio.run(_voters(site)):
+    if missing := set(range(len(site.replicas))) - asyncio.run(voters(site)):
         return f"store members {sorted(missing)} do not vote"
     return ""
 
@@ -48,7 +48,7 @@ def await_recovery(look: Callable[[], str]) -> str:
     return complaint
 
 
-async def _voters(site: Site) -> set[int]:
+async def voters(site: Site) -> set[int]:
     gateway = Gateway(store_context(site, 0))
     async with gateway.session:
         return set(leading(await Supervisors(gateway.session, site).view()))
