@@ -24,6 +24,8 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [storing-a-login-once](storing-a-login-once.md) | Jobs share the pieces of their submitter's environment. |
 | [old-logs-by-the-old-release](old-logs-by-the-old-release.md) | An old log is replayed by the packed release that wrote it, and records have one migration. |
 | [old-formats](old-formats.md) | All that opens a released format lives in one folder. **Superseded** by [old-logs-by-the-old-release](old-logs-by-the-old-release.md). |
+| [voiding-an-entry](voiding-an-entry.md) | An entry that raises is voided, but only by the last process that may have applied it. |
+| [every-job-starts-in-two-phases](every-job-starts-in-two-phases.md) | No job begins before its server is ready, and an outage is a gap between two entries. |
 
 ## The store, backups and restores
 
@@ -40,6 +42,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [adopting-forgotten-jobs](adopting-forgotten-jobs.md) | A job that a restore forgot comes back from its sealed ticket, as an ordinary job. |
 | [sets-across-a-restore](sets-across-a-restore.md) | A restored part of a set may have begun, so its set's end passes it over until that is known. |
 | [what-a-restore-forgets](what-a-restore-forgets.md) | A release names a forgotten size, and no job leaves for the calendar by one replica's clock. **Partly superseded** by [every-clock-must-allow-it](every-clock-must-allow-it.md). |
+| [a-restore-loses-nothing-that-a-server-knows](a-restore-loses-nothing-that-a-server-knows.md) | An end is a synced record, and a server is asked until it has told all. |
 
 ## Scale
 
@@ -99,6 +102,9 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [keeping-the-guard](keeping-the-guard.md) | A shadow cluster under best-fit bounded the waits. **Superseded** by [a-queue-with-a-promise](a-queue-with-a-promise.md). |
 | [waiting](waiting.md) | How long a job may wait for a better place. **Superseded** by [a-queue-with-few-prices](a-queue-with-few-prices.md). |
 | [goodput](goodput.md) | Where the first planner's goodput went. **Superseded** by [a-queue-with-few-prices](a-queue-with-few-prices.md). |
+| [a-charge-is-dated-by-the-work](a-charge-is-dated-by-the-work.md) | A late record is a correction of the hours in which the work was done. |
+| [deciding-a-set-whole](deciding-a-set-whole.md) | A set in several queues neither preempts nor backfills. |
+| [one-line-for-a-quota](one-line-for-a-quota.md) | Each tenant has one line for its quota, across pools and reservations. |
 
 ## Placement and the network
 
@@ -160,6 +166,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [a-container-for-a-step](a-container-for-a-step.md) | A step's container is kept by a child of the shim, so stops work in it. [Counting public scripts](counting-public-scripts.md) shows what is still refused. |
 | [apptainer](apptainer.md) | What a real Apptainer needed. |
 | [a-prolog-and-an-epilog](a-prolog-and-an-epilog.md) | A prolog runs on standby, and the next job waits for an epilog at the agent. |
+| [the-agent-ends-what-is-overdue](the-agent-ends-what-is-overdue.md) | The agent has its own deadline for a task, whatever its shim is stuck in. |
 
 ## Broken hardware
 
@@ -201,6 +208,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [the-replay-on-blind-scripts](the-replay-on-blind-scripts.md) | On 30 new scripts the replayed step caught nothing that the walk missed. It stays for state that no walk can reach. |
 | [one-matching-for-ranks](one-matching-for-ranks.md) | A resume pairs a rank's saved objects with its live ones, one to one, before it writes any. **Superseded** by [each-rank-loads-its-own](each-rank-loads-its-own.md). |
 | [errors-in-last-traps](errors-in-last-traps.md) | An early error in a script's last trap takes effect only where the trap would remove a file. **Superseded** by [holding-the-exit](holding-the-exit.md). |
+| [one-record-of-saves](one-record-of-saves.md) | One record says what the trainers did, and one function decides on `--after-save`. |
 
 ## Slurm, launchers and the command line
 
@@ -225,6 +233,7 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | [pmix-through-srun](pmix-through-srun.md) | The site's libpmix runs as a step on each node, and `srun` carries its exchanges. |
 | [dashboard](dashboard.md) | The dashboard is plain JavaScript over the same API. |
 | [dashboard-logs-and-outages](dashboard-logs-and-outages.md) | What the dashboard shows of long logs, silent servers and a lost quorum. |
+| [how-a-set-ends](how-a-set-ends.md) | A set ends in one entry, and a step that is cut short never succeeds. |
 
 ## Security
 
