@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hocket.agent.core.events import (
     CheckHealth,
+    ForgetTask,
     HealthCheckDue,
     HealthChecked,
     StartTask,
@@ -63,3 +64,10 @@ def test_an_exit_is_reported_with_the_result_of_a_check_that_began_after_it(
     assert feed(state, HealthChecked("ECC")) == [
         replace(gone, problem="health check: ECC", check="failed")
     ]
+
+
+def test_a_kept_end_has_the_health_check_s_word(state: AgentState) -> None:
+    feed(state, desired(1, launch()), PASSED, TaskStarted(ONE), PASSED)
+    feed(state, TaskGone(ONE, replace(DONE, code=1)), HealthChecked("ECC"))
+    (forgotten,) = (it for it in feed(state, desired(2)) if isinstance(it, ForgetTask))
+    assert forgotten.kept.exit.unhealthy

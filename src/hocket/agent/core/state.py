@@ -105,6 +105,7 @@ class _Task:
     is_known: bool = (
         False  # to the log at or since registering, which else may have taken it for lost
     )
+    was_unhealthy: bool = False  # by some report of its exit
     called_off: bool = False
     settled_peers: Sequence[int] = ()  # of which its shim has been told
     may_await_peers: bool = True  # until this boot has let it begin
@@ -482,6 +483,7 @@ class AgentState:
         del self._tasks[name]
         floor, unconfirmed = (self.epoch, self.position), not task.is_known
         submission = b"" if task.has_ended_its_job else task.submission
+        end = replace(end, unhealthy=task.was_unhealthy)
         kept = KeptEnd(name, end, task.lifetime, task.ticket, floor, submission, unconfirmed)
         self.kept_ends.keep([kept])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
@@ -552,13 +554,16 @@ class AgentState:
             for name, task in self._tasks.items()
         )
 
-    def _status_at_end(self, name: TaskId, exit: Exit, meeting: Meeting | None) -> TaskStatus:
+    def _status_at_end(self, name: TaskId, task: _Task, exit: Exit) -> TaskStatus:
         """A task that only serves steps leaves well even if they have crashed."""
-        has_finished = exit.is_success and not (exit.cut_short or (meeting and meeting.follows))
+        follows = task.meeting and task.meeting.follows
+        has_finished = exit.is_success and not (exit.cut_short or follows)
         if self._health.holds_back(name):
             return TaskStatus(*name, success=exit if has_finished else None)
         is_broken = (self._health.has_failed or self._lacks_a_gpu) and not has_finished
-        return TaskStatus(*name, replace(exit, unhealthy=is_broken and exit.cause != "unstarted"))
+        told = replace(exit, unhealthy=is_broken and exit.cause != "unstarted")
+        task.was_unhealthy |= told.unhealthy
+        return TaskStatus(*name, told)
 
     def _with_tickets(self, status: Status) -> Status:
         """Those that the log may lack. After a restore that is all of them, and the kept ends."""
@@ -586,7 +591,7 @@ class AgentState:
         if self._replaces is None:
             return []
         tasks = tuple(
-            self._status_at_end(name, task.exit, task.meeting) if task.exit else task.status(name)
+            self._status_at_end(name, task, task.exit) if task.exit else task.status(name)
             for name, task in self._tasks.items()
             if task.listed
         )
