@@ -119,7 +119,9 @@ class Scheduler:
         job = state.jobs.get(self._ids.get(start.job, ""))
         if not job or objection(state, job, placement):  # `carry_out` refuses those
             return False
-        return backoff.steer_away(state, job, placement)
+        if is_turned_down := backoff.steer_away(state, job, placement):
+            self._feed.decided([Standing(job.id)])  # even if its view is the same again by then
+        return is_turned_down
 
     def borrowers_under(self, start: Start) -> list[str]:
         """Those that must leave for a start that is otherwise sound."""
