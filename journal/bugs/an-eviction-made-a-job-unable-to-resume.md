@@ -6,7 +6,7 @@
 
 **Cause:** A marked checkpoint was meant for a person to judge, but every attempt found it first.
 
-**Fix:** An attempt that Hocket starts by itself passes over marked checkpoints, and says so. A job's first attempt still refuses one by name, since a person has just submitted it. Lightning's goes beside `path`, and the Trainer's is skipped by `last_checkpoint`. The sound one is set aside where `save_total_limit` would delete it, and a marked save never replaces a sound one of the same step.
+**Fix:** An attempt that Hocket starts by itself passes over its own job's marked checkpoints, and says so. Another job still refuses one by name. The first version went by the attempt's number alone, and an independent test showed that a restart then destroyed what the first attempt had refused. Lightning's goes beside `path`, and the Trainer's is skipped by `last_checkpoint`. The sound one is set aside where `save_total_limit` would delete it, and a marked save never replaces a sound one of the same step.
 
 Falling back inside Lightning's load was weighed and dropped. The script has by then seen that `path` exists, and may have skipped loading its pretrained weights.
 

@@ -6,10 +6,12 @@
 
 **Cause:** The shim could not tell an eviction from a cancellation, and sent both the usual warning.
 
-**Fix:** The launch says that it is an eviction, and the agent tells the shim by a signal that older shims ignore. Each program that catches the job's `--signal` then gets that, and the usual warning after half the grace. With `B:` the script runs its trap on that signal, after its programs have left.
+**Fix:** The launch says that it is an eviction, and the agent tells the shim by a signal that older shims ignore. Each task that catches the job's `--signal` then gets that, and the usual warning too unless it would die of that.
 
-Sending the signal to a running job, as before its time limit, was weighed and dropped: the script could then go on and publish half a model. Choosing the trap by a signal of its own, just before the one that ends the script, failed its test. Bash loses one of two signals that cut a `wait` short.
+Sending the signal to a running job, as before its time limit, was weighed and dropped: the script could then go on and publish half a model.
 
-**Cost:** A program that catches that signal but saves only on SIGTERM has half the grace. A job with `--signal` that another server ends waits up to 1 s for its own order.
+The first version did more, and an independent test found five regressions in it. Running a `B:` script's trap skipped its trap on TERM, and doubled a job whose trap submits a successor. Signalling every program that catches the signal reached forked workers, and trainers that only the script was to tell. Holding TERM back for half the grace cut saves short. So `B:` is left alone, and stays open.
+
+**Cost:** A job with `--signal` that another server ends waits up to 1 s for its own order.
 
 **Test:** `tests/agent/shim/test_evictions.py`.

@@ -115,6 +115,8 @@ def _run(  # noqa: C901
     crashes=True,
     advised=False,
     most_attempts=None,
+    job_id="1",
+    attempts_before=0,
 ):
     """An `advised` job saves at every step, and crashes where another would be stopped."""
     folder.mkdir(parents=True, exist_ok=True)
@@ -125,7 +127,8 @@ def _run(  # noqa: C901
         with FakeShim() as shim, kept_port() as port:
             variables = {
                 "HOCKET_STOPS": shim.path,
-                "HOCKET_ATTEMPT": job.attempts,
+                "HOCKET_JOB": job_id,
+                "HOCKET_ATTEMPT": attempts_before + job.attempts,
                 "CRASHES": crashes,
                 "HOCKET_SAVE_EVERY_S": 1e-9 * advised,
             }

@@ -75,3 +75,10 @@ def test_a_job_that_is_evicted_after_such_a_training_can_run_again(tmp_path, fra
     assert job.attempts == 2
     with the_bug():
         assert not job.error
+
+
+@both
+def test_another_job_s_is_refused_by_a_restart_too(tmp_path, framework):
+    run(tmp_path, text := script("habits", framework, COUNT), [4], force=True, most_attempts=1)
+    job = run(tmp_path, text, job_id="2", attempts_before=1)
+    assert job.steps == 0 and "harmless=['model.count']" in job.error

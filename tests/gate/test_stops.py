@@ -266,7 +266,10 @@ def test_a_loader_s_workers_outlive_that_signal_but_not_their_parent_s(shim):
 import subprocess, torch
 from hocket.gate.stops import Stops
 stops = Stops()
-rows = iter(torch.utils.data.DataLoader(range(99), num_workers=1))
+def collate(batch):  # a program that a worker starts still dies of it
+    (decoder := subprocess.Popen(["sleep", "9999"])).terminate(), decoder.wait()
+    return torch.tensor(batch)
+rows = iter(torch.utils.data.DataLoader(range(99), num_workers=1, collate_fn=collate))
 next(rows), subprocess.run(["sh", "-c", f"kill {rows._workers[0].pid}"], check=True)
 assert [next(rows).item() for _ in range(9)] == [*range(1, 10)]
 rows._workers[0].terminate(), rows._workers[0].join()

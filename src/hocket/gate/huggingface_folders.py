@@ -10,6 +10,7 @@ from typing import Any
 from unittest.mock import patch
 
 from hocket.gate import huggingface_advised as advised
+from hocket.gate.checks.watch import this_job
 from hocket.gate.durable import make_durable
 
 STATE_FILE = "trainer_state.json"  # the last that the Trainer writes
@@ -32,13 +33,19 @@ def last_sound(output_dir: str | os.PathLike[str]) -> Path | None:
 
 def is_marked(folder: Path) -> bool:
     """Whether it is of an unfinished training, and lacks some state."""
+    return marked_by(folder) is not None
+
+
+def marked_by(folder: Path) -> str | None:
+    """The job that saved it."""
     with suppress(FileNotFoundError):
-        return (folder / _VERDICT).read_text() == _MARKED
-    return False
+        verdict, _, job = (folder / _VERDICT).read_text().partition(" ")
+        return job if verdict == _MARKED else None
+    return None
 
 
 def set_marked(folder: Path, is_it: bool) -> None:
-    (folder / _VERDICT).write_text(_MARKED if is_it else "sound")
+    (folder / _VERDICT).write_text(f"{_MARKED} {this_job()}" if is_it else "sound")
 
 
 def drop_earlier(folder: Path, only_marked: bool) -> None:

@@ -13,6 +13,7 @@ import time
 import traceback
 import weakref
 from collections.abc import Callable
+from functools import partial
 from typing import Literal
 
 from hocket.gate.warning_signal import WarningSignal
@@ -20,7 +21,8 @@ from hocket.gate.warning_signal import WarningSignal
 TO_HEED_S = 60.0  # for the loop to see the signal; it may be over
 TO_BE_ASKED_S = 5.0  # after the save
 _POLL_S = 0.05
-_LOADER = "torch.utils.data.dataloader"
+_LOADER, _FORKER = "torch.utils.data.dataloader", "multiprocessing.popen_fork"
+_LEAVE = signal.SIGRTMIN + 5
 
 Stage = Literal["unseen", "saving", "saved"]  # the second also while its shim is asking
 
@@ -56,27 +58,43 @@ class OuterSignal(WarningSignal):
         self._leave()
 
 
-# PyTorch raises in the trainer as soon as a loader's worker dies, and gives each a handler of its
-# own. So a worker keeps the signal blocked, and a thread heeds only the one from its parent.
+# PyTorch raises in the trainer as soon as a loader's worker dies. So a worker takes SIGTERM with a
+# handler that does nothing, which unlike a mask is not passed on to the programs that it starts.
+# Its parent ends it by another signal.
 _forking = threading.local()
 
 
 def _before_fork() -> None:
     owner = getattr(signal.getsignal(signal.SIGTERM), "__self__", None)
-    frames = traceback.walk_stack(sys._getframe()) if isinstance(owner, OuterSignal) else ()
-    _forking.is_a_worker = any(it.f_globals.get("__name__") == _LOADER for it, _ in frames)
-    _forking.parent = os.getpid()
+    stack = traceback.walk_stack(sys._getframe()) if isinstance(owner, OuterSignal) else ()
+    frames = {it.f_globals.get("__name__"): it for it, _ in stack}
+    _forking.is_a_worker = {_LOADER, _FORKER} <= frames.keys()
+    if _forking.is_a_worker:
+        child = frames[_FORKER].f_locals["self"]
+        child.terminate = partial(child._send_signal, _LEAVE)
 
 
 def _in_child() -> None:
-    if _forking.is_a_worker:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-        threading.Thread(target=_leave_when_told, args=[_forking.parent], daemon=True).start()
+    if signal.getsignal(signal.SIGTERM) is _stay:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    if not _forking.is_a_worker:
+        return
+    signal.pthread_sigmask(signal.SIG_BLOCK, [_LEAVE])
+    threading.Thread(target=_leave_when_told, daemon=True).start()
+    handling = vars(sys.modules["torch.utils.data._utils.signal_handling"])
+    usual = handling["_set_worker_signal_handlers"]
+    handling["_set_worker_signal_handlers"] = lambda: (
+        usual(),
+        signal.signal(signal.SIGTERM, _stay),
+    )
 
 
-def _leave_when_told(parent: int) -> None:
-    while signal.sigwaitinfo([signal.SIGTERM]).si_pid != parent:
-        pass
+def _stay(*unused: object) -> None:
+    pass
+
+
+def _leave_when_told() -> None:
+    signal.sigwait([_LEAVE])
     os._exit(0)
 
 

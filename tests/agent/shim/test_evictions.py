@@ -1,37 +1,53 @@
-"""An evicted batch job gets its own `--signal`, and its script still does not go on."""
+"""An evicted batch job's tasks get their own `--signal`, and its script still does not go on."""
 
 import pytest
 
 from hocket.model.batch import Batch, Notice
-from tests.agent.shim.ends import TRAIN
+from tests.agent.shim.ends import python
+from tests.known_bugs import known_bug, the_bug
 
-ON_USR1 = f"HOCKET_SIGNAL=SIGUSR1 {TRAIN}"
+
+def task(*names):
+    """It notes who gets which of these signals, and leaves once it has had them all."""
+    return "srun " + python(f"""import os, pathlib, signal, time
+main, due = os.getpid(), set({names})
+def note(number, _):
+    name = signal.Signals(number).name
+    pathlib.Path(("task-" if os.getpid() == main else "worker-") + name).touch(), due.discard(name)
+for name in due: signal.signal(signal.Signals[name], note)
+if not os.fork():
+    while os.getppid() == main: time.sleep(0.01)
+    os._exit(0)
+pathlib.Path("ready").touch()
+while due: time.sleep(0.01)""")
 
 
-def batch_job(start, text, to_script=False):
+def end_of(start, text, to_script=False, evicted=True):
     batch = Batch(f"#!/bin/bash\n{text}\ntouch published", notice=Notice("SIGUSR1", 90, to_script))
-    return start("", stoppable=False, batch=batch, process_per="job")
+    job = start("", stoppable=False, batch=batch, process_per="job", step_secret=b"s" * 32)
+    job.order(stop=True, evicted=evicted)
+    assert job.has("ready") and not job.end().is_success, job.log
+    return {it.name for it in job.folder.glob("*-SIG*")} - {"worker-SIGTERM"}
 
 
-def evict(job):
-    job.order(stop=True, evicted=True)
-    assert not job.end().is_success
-
-
-@pytest.mark.parametrize("trainer", [ON_USR1, TRAIN], ids=["on that signal", "on TERM"])
-def test_a_trainer_gets_the_signal_on_which_it_saves(start, trainer):
-    evict(job := batch_job(start, trainer))
-    assert job.has("saves")
-
-
-@pytest.mark.parametrize("waits", ["& wait", ""])
-def test_a_script_that_has_asked_for_it_runs_that_trap(start, waits):
-    text = f"trap 'touch kept' USR1; {TRAIN} {waits}"
-    evict(job := batch_job(start, text, to_script=True))
-    assert job.has("kept"), job.end()
+@pytest.mark.parametrize("names", [["SIGUSR1"], ["SIGTERM"], ["SIGUSR1", "SIGTERM"]], ids=str)
+def test_a_task_gets_at_once_what_it_catches_and_its_workers_do_not(start, names):
+    assert end_of(start, task(*names)) == {f"task-{it}" for it in names}
 
 
 def test_a_cancellation_sends_it_to_nobody(start):
-    job = batch_job(start, f"trap 'touch kept' USR1; {ON_USR1}", to_script=True)
-    job.cancel()
-    assert not (job.has("saves") or job.has("kept"))
+    assert not end_of(start, task("SIGUSR1"), evicted=False)
+
+
+TRAPS = "trap ': >trap-SIGUSR1' USR1; trap ': >trap-SIGTERM' TERM; "
+
+
+def test_a_signal_for_the_script_changes_nothing(start):
+    assert end_of(start, f"{TRAPS}{task('SIGUSR1')} & wait", to_script=True) == {"trap-SIGTERM"}
+
+
+@known_bug("such a trap may submit a successor, which would run beside the requeued job")
+def test_a_script_that_saves_only_in_its_trap_on_that_signal_is_told(start):
+    noted = end_of(start, f"trap ': >trap-SIGUSR1' USR1; {task('SIGHUP')} & wait", to_script=True)
+    with the_bug():
+        assert noted

@@ -1,28 +1,28 @@
-"""An eviction gives a batch job the signal that it has asked to get before its time limit.
+"""An eviction gives a batch job's tasks the signal that they are to get before the time limit.
 
-It takes the place of the usual warning for each program that catches it, and with `B:` for the
-script's traps. The scripts are frozen as at any other end. A stoppable job has its own way.
+The scripts are frozen as at any other end. One with `B:` gets nothing more, since its trap may
+submit a successor, and the job is requeued as well. A stoppable job has its own way.
 """
 
-from hocket.agent.shim.batch_folder import NoticeOrders
+from collections.abc import Container
+
 from hocket.agent.shim.family import Member
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.signals import is_evicted
 
 
-def given_notice(orders: Orders) -> NoticeOrders | None:
-    batch = orders["batch"]
-    return batch["notice"] if batch and orders["save_limit_s"] is None else None
+def notice_of_tasks(orders: Orders) -> int:
+    """0 if there is none."""
+    notice = batch["notice"] if (batch := orders["batch"]) else None
+    is_for_tasks = notice and not notice["to_script"] and orders["save_limit_s"] is None
+    return notice["signal"] if notice and is_for_tasks else 0
 
 
-def signal_of_traps(orders: Orders) -> int:
-    """0: the usual warning."""
-    notice = given_notice(orders)
-    return notice["signal"] if notice and notice["to_script"] and is_evicted() else 0
-
-
-def first_warning(member: Member, orders: Orders) -> int:
-    notice = given_notice(orders)
-    if notice and is_evicted() and member.role == "unknown":
-        return notice["signal"] if member.process.catches(notice["signal"]) else 0
-    return 0
+def warnings_for(member: Member, tasks: Container[int], orders: Orders) -> list[int]:
+    """The usual one follows at once, unless it would kill a task that is saving."""
+    usual, notice = orders["warning_signal"], notice_of_tasks(orders)
+    is_a_task = member.root.pid in tasks and all(it.role == "wrapper" for it in member.above())
+    is_told = notice and is_evicted() and is_a_task and member.role == "unknown"
+    if not (is_told and member.process.catches(notice)) or notice == usual:
+        return [usual]
+    return [notice] if member.process.dies_of(usual) else [notice, usual]

@@ -8,8 +8,6 @@ what follows may be for finished work.
 `END_AT_ONCE` goes with a fatal signal, for which bash abandons a `$(...)`. Bash then thinks that
 its trap on EXIT is under way, so it would neither run that at an `exit` nor keep the code.
 
-`END_WITH_NOTICE` is `END` for an eviction, with the trap on a `--signal=B:...` as the first.
-
 Under `--after-save` a batch script, or a task's, also gets a trap on EXIT, which adds its variables
 to the file for `exports`. A trap of its own replaces that.
 """
@@ -25,8 +23,6 @@ from hocket.agent.shim.batch_folder import KEEPING_COMMANDS
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude reads next
 END, END_AT_ONCE = signal.SIGRTMAX, signal.SIGRTMAX - 1
-END_WITH_NOTICE = signal.SIGRTMAX - 3  # a trap on the one between shows a script that traps all
-NOTICE_VARIABLE = "HOCKET_NOTICE"
 
 # 192 is the code of a `wait` that END has cut short.
 _FUNCTIONS = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
@@ -74,7 +70,6 @@ _hocket_leave() {
 _hocket_set_traps() {
     set -- $'_hocket_options=$-; set -E; eval \'_hocket_end "$@"\'\nexit 143'
     trap "$1" RTMAX
-    [[ ! ${HOCKET_NOTICE-} ]] || trap 'HOCKET_SIGNAL=$HOCKET_NOTICE; '"$1" RTMAX-3
     trap '[[ -o posix ]] || eval "exit() { _hocket_leave \${1-\$?}; }"; '"$1" RTMAX-1
 }
 {"""
