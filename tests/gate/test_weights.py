@@ -35,6 +35,21 @@ def test_adapters_resume_exactly_after_a_crash_and_after_stops(tmp_path, kind):
     assert (job.error, job.declines, job.attempts, job.results) == ("", [], 4, whole.results)
 
 
+@pytest.mark.parametrize(
+    "how", ["model = peft.get_peft_model(model, lora)", ADAPTERS["add_adapter"]]
+)
+def test_frozen_embeddings_that_peft_saves_come_back(tmp_path, how):
+    unseeded = """
+model.save_pretrained("base") if not os.path.exists("base") else None
+model = transformers.AutoModelForCausalLM.from_pretrained("base")
+torch.manual_seed(int(os.environ["HOCKET_ATTEMPT"]))
+model.resize_token_embeddings(40, mean_resizing=False), torch.manual_seed(0)
+"""
+    text = adapted(unseeded + how, CRASH)
+    job, whole = run(tmp_path / "cut", text), run(tmp_path / "whole", text, crashes=False)
+    assert (job.error, job.attempts, job.results) == ("", 2, whole.results)
+
+
 AS_BEFORE = """
 for file in folder.glob("run/*/hocket_0_of_1.pt"):
     torch.save({key: it for key, it in torch.load(file).items() if key != "weights"}, file)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import torch
+from safetensors.torch import load_file
 
 from hocket.gate.checks.data import in_a_fork
 from hocket.gate.checks.hooked import shut_in
@@ -37,7 +38,7 @@ class OwnWeights:
             if is_sharded(trainer) or not hasattr(model := trainer.model, "peft_config"):
                 usual(folder, *arguments, **more)
             elif (stored := _read(Path(folder))) and stored.keys() >= trained_weights(model).keys():
-                restore_tensors(model, stored)
+                restore_tensors(model, _of_the_base(Path(folder), model) | stored)
             else:
                 self._load_with_peft(model, lambda: usual(folder, *arguments, **more))
 
@@ -115,6 +116,20 @@ def try_load(trainer: Any, folder: Path, saved: dict[str, Any]) -> tuple[list[st
         return changed_since(saved["weights"], model), ""
 
     return in_a_fork(trial) or ([], "")
+
+
+def _of_the_base(folder: Path, model: Any) -> dict[str, Any]:
+    """The frozen weights that PEFT's files have too, such as embeddings that were resized."""
+    found: dict[str, Any] = {}
+    for pattern in "adapter_model.*", "*/adapter_model.*":
+        for file in sorted(folder.glob(pattern)):
+            if file.suffix == ".safetensors":
+                found |= load_file(file)
+            elif file.suffix == ".bin":
+                found |= torch.load(file, "cpu", weights_only=True)
+    frozen = tensors_of(model).keys() - trained_weights(model).keys()
+    keys = {name: name if name in found else f"base_model.model.{name}" for name in frozen}
+    return {name: found[key] for name, key in keys.items() if key in found}
 
 
 def _read(folder: Path) -> dict[str, Any]:
