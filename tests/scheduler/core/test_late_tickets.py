@@ -304,11 +304,11 @@ def test_what_a_fence_has_booked_does_not_fall_when_the_true_end_comes(site):
 
 @pytest.mark.parametrize("backed_up", ["waiting", "running"])
 @pytest.mark.parametrize("may_run_again", [False, True])
-@pytest.mark.parametrize("doubt", [None, "a fence", "a peer"])
+@pytest.mark.parametrize("doubt", [None, "a fence", "a peer", "a stop"])
 def test_a_forgotten_failure_is_final_only_if_no_fault_could_excuse_it(
     site, backed_up, may_run_again, doubt
 ):
-    spec = replace(ONE, stoppable=True, checkpoint="/saves") if may_run_again else ONE
+    spec = replace(ONE, borrow=may_run_again, stoppable=may_run_again and doubt == "a stop")
     servers = (0, 1) if doubt == "a peer" else (0,)
     job, backup = begin(site, replace(spec, accelerators=8 * len(servers)), backed_up, *servers)
     site.away = {0} if doubt == "a fence" else set()
@@ -317,5 +317,6 @@ def test_a_forgotten_failure_is_final_only_if_no_fault_could_excuse_it(
         site.reboot(0)
         site.fence(0)
         site.hear(0)
+    site.reboot(0)
     site.restore(backup)
     assert site.state_of(job) == ("held" if may_run_again and doubt else "failed")

@@ -231,6 +231,9 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
         job = validator.with_latest_kept(state, job)
     may_be_fenced = any(it.may_be_fenced for it in found.sightings.values())
     job = _as_it_was_placed(state, job, ticket)
+    job = job.with_recovered(
+        is_unconfirmed=any(it.task.unconfirmed for it in found.sightings.values())
+    )
     job = job.with_recovered(may_be_fenced=may_be_fenced, ends_as=None, told=None)
     attempt = validator.new_attempt(state, job, placement, seats=seats)
     attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)

@@ -138,8 +138,10 @@ def _take_in(state: State, command: Reported, gap: Gap) -> None:
     for each, seen in product(numbers, (*status.ended, *status.tasks)):
         task = state.servers[each].task_of(seen.job)
         if task and seen.exit and task.attempt == seen.attempt:
-            if _sighting(state, command, seen).may_be_fenced:
-                state.put_job(state.jobs[task.job].with_recovered(may_be_fenced=True))
+            if (sighting := _sighting(state, command, seen)).may_be_fenced:
+                job = state.jobs[task.job]
+                unheard = job.recovered.is_unconfirmed or sighting.task.unconfirmed
+                state.put_job(job.with_recovered(may_be_fenced=True, is_unconfirmed=unheard))
             if seen in status.ended:
                 presence.note_task(state, task, seen, status.age_s)
 
@@ -181,4 +183,6 @@ def _sighting(state: State, command: Reported, task: TaskStatus) -> Sighting:
     status, server = command.status, state.servers[command.server]
     has_rebooted = server.unheard and server.backup_table != status.launch_table
     uptime_s = state.ledger.uptime_s - status.age_s
+    if has_rebooted and task.exit and task in status.tasks:  # so it is no kept end
+        task = replace(task, unconfirmed=True)
     return Sighting(task, uptime_s, may_be_fenced=has_rebooted or task.unconfirmed)

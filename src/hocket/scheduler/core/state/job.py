@@ -83,6 +83,7 @@ class Recovered(Struct, frozen=True, omit_defaults=True, gc=False):
     released_to: int | None = None  # a server where it ran, after a release that the backup lacks
     awaited: tuple[Dependency, ...] = ()  # as it was adopted; a release must wait for these again
     may_be_fenced: bool = False  # its latest attempt may have counted as lost, and been repeated
+    is_unconfirmed: bool = False  # likewise, and no log is known to have heard how it ended
     ends_as: Literal["succeed", "fail"] | None = None  # once no later attempt can be found
     # By server, the known ends of its latest attempt, while fenced servers may yet tell the others.
     told: dict[int, Sighting] | None = None
