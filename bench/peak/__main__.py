@@ -44,7 +44,7 @@ SCENES = {
     "refill": Scene(loans.refill, "refill_s", follows_on=True),
     "set": Scene(loans.wide_set, "wide_set_s", needs_loans=True),
     "maintenance": Scene(loans.maintenance, "lent_at_maintenance", needs_loans=True),
-    "cancel": Scene(cancelling.mass_cancel, "mass_cancel_s"),
+    "cancel": Scene(cancelling.mass_cancel, "mass_cancel_s", needs_loans=True),
     "verdict": Scene(verdict, "violations", is_watched=False, follows_on=True),
     "arrays": Scene(people.arrays, "queued_elements"),
 }

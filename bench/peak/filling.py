@@ -25,6 +25,7 @@ from hocket.model import api, routes
 from hocket.model.sharing import FairShareSettings
 
 AT_ONCE = 10_000  # jobs in the queue, while it fills
+SUBMITTERS = 64
 EARLY_REPORTS_S = 35.0  # a new job of one server reports more often for so long
 KEEPS_S = min(load.LIMITS_S) - load.HOUR_S
 
@@ -75,7 +76,7 @@ async def _submit(rig: PeakRig, jobs: Sequence[Job]) -> list[str]:
         names[number] = call.result.job
         return call
 
-    await in_bulk(submit, range(len(jobs)))
+    await in_bulk(submit, range(len(jobs)), SUBMITTERS)
     return names
 
 
