@@ -35,9 +35,10 @@ It now has that test's load and scenes, which [its page](../bench/README.md#the-
 | `wide_owner_s` | 10.02 | 11.7 | 20.2 | 14.5 |
 | `refill_s` | 0.02 | 6.2 | over 90 | 65 |
 | `wide_set_s` | 10.02 | 12.4 | 29.3 | 19.3 |
-| `mass_cancel_s` | 0.36 | 25.5 | not reached | not reached |
+| `mass_cancel_s` | 0.36 | 25.5 | 7.8 | 3.8 |
 
-The run at 2,000 servers had 13 leaders killed or started, no other election, no violation, and nothing lent as the maintenance began. The runs at 4,000 were cut off before their verdicts, and that of 5ec0061d had an election with no fault.
+The run at 2,000 servers had 13 leaders killed or started, no other election, no violation, and nothing lent as the maintenance began. At 4,000 servers nothing was lent then either. Release 0.5 had no needless election and no violation.
+5ec0061d had one of each: an election after the set, and an owner that was 0.1 s late for P19 while the leader waited for a core over half of the time. Whether it is really slower than 0.5 needs a quiet machine.
 
 | 2,000 servers: half, 90%, all, s | borrowers told | borrowers gone | tasks run |
 | --- | --- | --- | --- |
