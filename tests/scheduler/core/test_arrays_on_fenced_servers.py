@@ -1,0 +1,38 @@
+"""After a restore, a fenced server that returns tells the ends of an array's elements too."""
+
+from msgspec.structs import replace
+
+from hocket.model.spec import JobSpec
+from tests.known_bugs import known_bug, the_bug
+from tests.scheduler.core.real_agents import Site
+
+ONE = JobSpec(("train",), 8)
+
+
+def ends_on_a_late_server(is_fenced):
+    """Of a plain job and of an element. The backup has neither, and another element still runs."""
+    site = Site()
+    backup = site.back_up()
+    site.end(plain := site.start(ONE, 1))
+    array = site.start(replace(ONE, array="0-1"))
+    for index in 0, 1:
+        site.launch(f"{array}_{index}", index)
+    site.end(f"{array}_1")
+    site.reboot(1)
+    site.restore(backup, away=[1])
+    if is_fenced:
+        site.fence(1)
+    site.hear(1)
+    return site.state_of(plain), site.state_of(f"{array}_1")
+
+
+def test_an_element_keeps_its_success_on_a_server_that_reports_late():
+    assert ends_on_a_late_server(is_fenced=False) == ("succeeded", "succeeded")
+
+
+@known_bug("a fence cancels the elements that no server has told of, and they get no record")
+def test_an_element_keeps_its_success_on_a_fenced_server():
+    plain, element = ends_on_a_late_server(is_fenced=True)
+    assert plain == "succeeded"
+    with the_bug():
+        assert element == "succeeded"

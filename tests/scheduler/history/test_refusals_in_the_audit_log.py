@@ -1,0 +1,35 @@
+"""The audit log does not show a refused request as one that took effect."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from hocket.client import Refused
+from hocket.model import routes, steps
+from hocket.model.api import Problem
+from hocket.model.job_signals import SignalJob
+from hocket.model.messages import AskStep, Desired, StepReply, TaskStatus
+from hocket.model.spec import JobSpec
+from tests.known_bugs import known_bug, the_bug
+from tests.scheduler.history.test_audit import audited
+from tests.waiting import eventually
+
+
+@known_bug("it is noted before the shims are asked, and nothing follows their refusal")
+def test_a_signal_that_reached_nobody_is_left_out_or_shown_as_refused(served, monkeypatch):
+    monkeypatch.setattr("hocket.scheduler.agents.sessions.STEP_S", 1e6)
+    admin, agent = served.client(), served.agent(0)
+    job = served.client("alice").submit(JobSpec(("train",), 8, workdir="/")).job
+    agent.expect(Desired, lambda desired: desired.launches)
+    agent.report(TaskStatus(job, 1))
+    eventually(lambda: admin.status(job).state == "running")
+    with ThreadPoolExecutor() as pool:
+        signal = SignalJob(attempt=1, signal="SIGHUP", key="once")
+        answer = pool.submit(admin.call, routes.SIGNAL, signal, job=job)
+        refusal = steps.encode_problem(Problem("conflict", steps.ENDING))
+        agent.send(StepReply(agent.expect(AskStep).request, refusal))
+        with pytest.raises(Refused, match=steps.ENDING):
+            answer.result()
+    changes = audited(admin)
+    with the_bug():
+        assert not changes or steps.ENDING in changes[-1].answer
