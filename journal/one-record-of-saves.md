@@ -9,7 +9,8 @@ Four callers in the shim each had a rule for when to copy. Independent tests fou
 `shim/saves.py` has the record: no trainer began, a save is under way, one has failed, or all are whole. `AfterSave.run` alone reads it.
 The library reports its last save, and the shim keeps that word after the trainer has gone. For a handler the record has how it left.
 
-The record is shared through the roll. A server announces that it will judge its saves in the same roll in which it is held, so all know of it before any trainer is signalled.
+The record is shared through the roll. A server announces that it will judge its saves before it is held, so all know of it before any trainer is signalled.
+One whose processes have all crashed takes part too, if it would copy.
 None copies until those have all judged. That also lets each look for evidence of a save before any copy can be mistaken for one.
 A server that never announced, being silent or of release 0.5, is not awaited, and the others copy as they did before.
 

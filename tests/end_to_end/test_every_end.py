@@ -145,3 +145,44 @@ def test_each_server_has_what_a_script_exported_however_briefly_it_ran(client, t
     end = run_script(client, tmp_path, script, after_save='touch "$TO.$SLURM_NODEID.kept"')
     assert end.state == "succeeded"
     assert {it.stem for it in tmp_path.glob("*.kept")} == {"its end.0", "step.1"}
+
+
+WAITS_FOR_ITS_PEER = """
+import os, signal, sys, time
+from pathlib import Path
+from hocket.gate.shim_socket import connect
+rank = os.environ["NODE_RANK"]
+if rank == "1":  # so that it counts as a trainer, however soon it crashes
+    (shim := connect()).send(state="handler")
+shard = Path(f"disk-{rank}/shard-{rank}")
+signal.signal(signal.SIGTERM, lambda *_: sys.argv[1] and shard.write_text(sys.argv[1]))
+shard.parent.mkdir(), shard.write_text("step 1"), time.sleep(0.1), Path(f"ready-{rank}").touch()
+while not (rank == "1" and Path("crash").exists()):
+    time.sleep(0.02)
+os._exit(1)
+"""
+
+
+@pytest.mark.parametrize(("writes", "kept"), [("", "step 1"), ("half", "step 0")])
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_a_server_that_crashed_copies_only_if_the_one_that_waits_for_it_does(
+    client, tmp_path, writes, kept, stoppable
+):
+    (tmp_path / "shared").mkdir()
+    for rank in range(2):
+        (tmp_path / f"shared/shard-{rank}").write_text("step 0")
+    (tmp_path / "train.py").write_text(WAITS_FOR_ITS_PEER)
+    spec = JobSpec(
+        (sys.executable, "train.py", writes),
+        2,
+        process_per="server",
+        workdir=str(tmp_path),
+        stoppable=stoppable,
+        after_save="cp -r disk-$NODE_RANK/. shared",
+        grace_s=3.0,
+    )
+    job = client.submit(spec).job
+    eventually(lambda: len([*tmp_path.glob("ready-*")]) == 2)
+    (tmp_path / "crash").touch()
+    eventually(lambda: client.status(job).finished_s)
+    assert [it.read_text() for it in tmp_path.glob("shared/*")] == [kept] * 2

@@ -44,3 +44,14 @@ def test_a_trap_that_would_remove_the_save_before_its_copy_is_refused(trap):
 )
 def test_no_other_is(trap):
     assert refuse_a_tidying_trap(with_a_copy(trap)) is None
+
+
+@pytest.mark.parametrize("quiet", ["2>/dev/null", "> /dev/null 2>&1", "&>>log"])
+def test_a_redirection_names_nothing_that_is_removed(quiet):
+    def with_trap(path):
+        script = f"#!/bin/bash\ntrap 'rm -r {path} {quiet}' EXIT"
+        return JobSpec(("job.sh",), batch=Batch(script), after_save=f"cp -r saves kept {quiet}")
+
+    assert refuse_a_tidying_trap(with_trap("lock")) is None
+    with pytest.raises(HocketError, match="would remove saves"):
+        refuse_a_tidying_trap(with_trap("saves"))

@@ -15,6 +15,7 @@ _FOR_SUCCESS = patterns.lazy(r'\$\?"? +(==?|-eq) +"?0')
 _OTHER_SHELL = patterns.lazy(r"(#!\s*)?(\S*/)?(env\s+)?(da|z|k)?sh\s")
 _ON_EXIT = patterns.lazy(r"^(?:[^#\n]*[;&|({\s])?trap\s+(?!''|\"\"|-)(.*)\b(EXIT|0)\b", re.M)
 _REMOVAL = patterns.lazy(r"\s*rm\s([^;&|]*)")
+_REDIRECTION = patterns.lazy(r"(?:\b\d+)?>[>&]?\s*[^\s;&|()<>]*")
 _RUNS_FIRST = "If its script ends by itself, its trap on EXIT runs before --after-save."
 
 
@@ -23,7 +24,7 @@ def refuse_a_tidying_trap(spec: JobSpec) -> None:
     needed = _words(spec.after_save or "")
     for trap in _ON_EXIT.finditer(spec.code if needed else ""):
         removal = _REMOVAL.match(trap[1].lstrip("'\""))
-        for path in _words(removal[1]) if removal else ():
+        for path in _words(_REDIRECTION.sub(" ", removal[1])) if removal else ():
             if any(f"{it}/".startswith(f"{path.removesuffix('/*')}/") for it in needed):
                 raise HocketError(
                     f"when the script ends, its trap on EXIT would remove {path} before "

@@ -1,15 +1,19 @@
 """`--after-save` runs after the save at every end, in place of traps, and is judged."""
 
 import gzip
+import os
+import subprocess
 import sys
 from unittest.mock import MagicMock, Mock
 
 import pytest
 
 from hocket.agent.shim.after_save import AfterSave
+from hocket.agent.shim.checkpoint_path import search_named_paths
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, python, train
 from tests.agent.shim.test_whole_saves import ARCHIVES, LOOP
 from tests.agent.shim.test_wrappers import in_each_way
+from tests.installed import needs
 from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
@@ -241,3 +245,45 @@ def test_a_trap_in_a_function_does_not_tidy_the_save_away(start):
     job.end()
     with the_bug():
         assert job.has("kept")
+
+
+HAS_SAVED = "mkdir saves; echo whole >saves/weights; sleep 0.1"
+
+
+@needs("torch")
+@pytest.mark.parametrize("handler", ["sys.exit(1)", "None"])
+def test_a_monitor_that_fails_or_stays_is_no_failed_save(start, tmp_path, handler):
+    (tmp_path / "plain.py").write_text(WAITS.replace('"ready"', '"ready too"'))
+    monitor = python(LEAVES_ON_TERM.replace("sys.exit({})", handler))
+    script = f"{HAS_SAVED}; {monitor} & {sys.executable} -c 'import torch, plain'"
+    job = start(script, trainers=2, after_save=COPY, stoppable=False, grace_s=2)
+    assert not job.cancel().fault and job.has("kept/weights")
+
+
+@pytest.mark.parametrize(
+    ("handler", "copy", "is_kept"),
+    [
+        ("None", COPY, True),
+        ("open('saves/weights', 'w')", COPY, False),
+        ("__import__('os').remove('saves/more')", COPY, False),
+        ("None", "cp -r $(printf %ss save) kept", False),  # where it saves is not known
+    ],
+)
+def test_a_handler_s_error_spoils_no_save_that_it_is_seen_to_leave_alone(
+    start, tmp_path, handler, copy, is_kept
+):
+    program = LEAVES_ON_TERM.replace("sys.exit({})", f"({handler}, sys.exit(1))")
+    (tmp_path / "leaves.py").write_text(program)
+    script = f"{HAS_SAVED}; touch saves/more; sleep 0.1; {sys.executable} leaves.py"
+    job = start(script, after_save=copy, stoppable=False, trainer="leaves.py")
+    assert ("a save had failed" not in job.cancel().fault) == job.has("kept") == is_kept
+
+
+@pytest.mark.parametrize("word", ["$new/*", "${new}/*", "$EMPTY/*"])
+def test_a_variable_with_no_value_does_not_lead_the_search_to_the_root(tmp_path, word):
+    (find := tmp_path / "find").write_text('#!/bin/sh\necho "$2" | tee -a searched')
+    find.chmod(0o755)
+    orders = {"after_save": f"{word};$FROM/$own;later", "output_files": {}}
+    variables = {"PATH": f"{tmp_path}:{os.defpath}", "EMPTY": "", "FROM": "saves"}
+    subprocess.run(search_named_paths(orders, 0), cwd=tmp_path, env=variables, check=True)
+    assert (tmp_path / "searched").read_text() == "saves/\n"

@@ -84,3 +84,14 @@ def test_a_full_disk(tmp_path, command):
         assert [it.name for it in disk.iterdir()] == ["run1"]
     finally:
         subprocess.run(["umount", disk], check=True)
+
+
+@pytest.mark.parametrize("command", COMMANDS, ids=range(len(COMMANDS)))
+def test_a_link_to_the_latest_step_is_moved(tmp_path, command):
+    for folder, step in (tmp_path / "shared/run1", "1"), (tmp_path / "scratch", "2"):
+        write(folder, {f"steps/{step}/a": step})
+        (folder / "steps/latest").symlink_to(step)
+        (folder / "latest").symlink_to(f"steps/{step}")
+    assert not copy(command, tmp_path).returncode
+    names = "steps/1", "steps/2", "steps/latest", "latest"
+    assert [(tmp_path / "shared/run1" / it / "a").read_text() for it in names] == [*"1222"]

@@ -35,7 +35,13 @@ from hocket.agent.shim.stop_orders import readable
 from hocket.agent.shim.strict_shell import jobs_in, strictly
 from hocket.agent.shim.survey import Survey
 from hocket.agent.shim.waiting import Waiting
-from hocket.agent.timeouts import CHECKPOINT_SCAN_S, PEERS_WAIT_S, TRAPS_AT_LEAST_S, WATCHDOG_S
+from hocket.agent.timeouts import (
+    CHECKPOINT_SCAN_S,
+    PEER_AGREES_S,
+    PEERS_WAIT_S,
+    TRAPS_AT_LEAST_S,
+    WATCHDOG_S,
+)
 from hocket.site import linux
 
 End = Literal["proposed", "forced", "finished"]
@@ -64,6 +70,7 @@ class AfterSave:
         self._orders, self._children, self._steps, self._waiting = orders, children, steps, waiting
         self._saves, self._peers, self._own = saves, steps.peers, 1 << orders["node_rank"]
         self.is_given = self.is_due = bool(orders["after_save"])
+        self._began_s = time.monotonic()
 
     def note(self, survey: Survey) -> None:
         """For an end at which no trainer is left."""
@@ -72,6 +79,11 @@ class AfterSave:
             self._steps.exports.note_processes(survey.members, trainers)
             for member in (trainers or survey.trainers)[:1]:
                 self._steps.note_trainer(member.root.pid)
+
+    @property
+    def would_copy(self) -> bool:
+        """At a forced end, unless another server's record forbids it."""
+        return self.is_due and self._saves.state == "whole"
 
     def announce(self) -> None:
         """Other servers then copy nothing until they have this one's record."""
@@ -126,12 +138,23 @@ class AfterSave:
 
     def has_a_new_source(self, since_s: float) -> bool:
         """Whether a file has been written since that time, under any path that it names."""
+        return self._search(since_s) == 0
+
+    def has_an_untouched_source(self, since_s: float) -> bool:
+        """Whether its paths have a file of this attempt, and no change since that time.
+
+        Without such a file it may copy from a path that it does not name.
+        """
+        return self._search(since_s, with_folders=True) == 1 and self._search(self._began_s) == 0
+
+    def _search(self, since_s: float, with_folders: bool = False) -> int | None:
         limit_s = min(max(self._waiting.left_s / 4, WATCHDOG_S), CHECKPOINT_SCAN_S)
-        search = search_named_paths(self._orders, time.time() - (time.monotonic() - since_s))
+        date_s = time.time() - (time.monotonic() - since_s)
+        search = search_named_paths(self._orders, date_s, with_folders)
         self._waiting.leave_at_least(limit_s)
         with suppress(OSError, ValueError), Path(os.devnull).open("w") as nowhere:
-            return self._execute(search, nowhere.fileno(), limit_s) == 0
-        return False
+            return self._execute(search, nowhere.fileno(), limit_s)
+        return None
 
     def _await_script(self) -> bool:
         """Until its server says how it has ended. True if it has finished."""
@@ -145,12 +168,22 @@ class AfterSave:
         return peers.roll.has_finished or self._steps.news.has_finished
 
     def _are_others_whole(self) -> bool:
-        """Or else this server's new shard would join their old ones."""
-        peers = self._peers
-        have_all_said = self._waiting.until(
-            lambda: peers.roll.is_torn or not self._awaited(lambda it: it.judged)
-        )
-        return have_all_said and not peers.roll.is_torn
+        """Or else this server's new shard would join their old ones.
+
+        Another's time may have begun later, and it judges a trainer that stays only at the end.
+        """
+        peers, waiting = self._peers, self._waiting
+
+        def have_all_said() -> bool:
+            return peers.roll.is_torn or not self._awaited(lambda it: it.judged)
+
+        if not waiting.until(have_all_said):
+            more_s = PEER_AGREES_S if self._orders["is_lent"] else PEERS_WAIT_S
+            waiting.leave_at_least(more_s * bool(self._orders["grace_s"]))
+            if not waiting.until(have_all_said):
+                peers.learn(Roll(is_torn=True))  # so one that is late does not copy alone
+            waiting.end_within(0.0)  # so none has longer for its copy than the last
+        return not peers.roll.is_torn
 
     def _await_other_copies(self) -> None:
         """Once a task is gone the scheduler may end the rest, and leave them only their grace."""

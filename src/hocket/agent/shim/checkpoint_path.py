@@ -39,14 +39,15 @@ _SYNC = """PATH=/usr/bin:/bin; export LC_ALL=C
 """
 # Each line of $0 is a word to expand. A time after now is by another clock, and proves nothing.
 _SEARCH = """exec >/dev/null 2>&1; IFS=
-printf '%s\\n' "$0" | while read -r _word; do (
+printf '%s\\n' "$0" | { while read -r _word; do (
     eval "for _path in $_word; do
         case \\$_path in '' | -* | . | ./ | .. | / | /. | /dev/* | /proc/*) continue;; esac
-        find -L \\"\\$_path\\" -type f \\"\\$@\\" \\
-            -newerct @{since} ! -newerct '1 second' -print -quit
-    done"
-) done | grep -q .
+        find -L \\"\\$_path\\" {kind} \\"\\$@\\" \\
+            -newerct @{since} ! -newerct '1 second' -print -quit | grep -q . && exit 0
+    done"; exit 1
+) && exit 0; done; exit 1; }
 """
+_LEADING_VARIABLE = re.compile(r"^\$(?:(\w+)|\{(\w+)\})")  # with no value it leads to the root
 _BETWEEN_WORDS = re.compile(r"[\s;&|()<>=`]+")
 _TICK_S = 0.01  # by which the times of files lag
 _ANSWER = re.compile(r"^(?:newest|now): ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
@@ -93,13 +94,16 @@ class CheckpointPath:
         return ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *_no_logs(job)], limit_s)
 
 
-def search_named_paths(job: Orders, since_s: float) -> list[str]:
+def search_named_paths(job: Orders, since_s: float, with_folders: bool = False) -> list[str]:
     """A command that succeeds if a path which `--after-save` names has a file from after that date.
 
     It is for where that runs. It expands variables and patterns, and runs no part of that command.
+    It exits with 1 if there is none.
     """
     words = _BETWEEN_WORDS.split(re.sub(r"['\"\\]", "", job["after_save"]))
+    words = [_LEADING_VARIABLE.sub(r"${\1\2:?}", it) for it in words]
     script = _SEARCH.replace("{since}", f"{since_s - _TICK_S:.6f}")
+    script = script.replace("{kind}", "" if with_folders else "-type f")
     return ["/bin/sh", "-c", script, "\n".join(dict.fromkeys(words)), *_no_logs(job)]
 
 
