@@ -1,0 +1,48 @@
+# The first checks of 0.6
+
+169 bugs were known at f0e1db66, each with a script that shows it on the unchanged programs. This page records the first pass of fixes, and what checked them.
+
+## What independent tests found
+
+Three tested f0e1db66 while the fixes were made. Four more then read the fixes, and tried to break them.
+
+| part | finds | caused by the fixes | still open |
+| --- | --- | --- | --- |
+| the core, at f0e1db66 | 7 | | 2 |
+| clients, at f0e1db66 | 12 | | 5 |
+| the operator's tools, at f0e1db66 | 4 | | 2 |
+| fixes to restores and starts | 4 | 3 | 1 |
+| fixes to voids, agents and sets | 5 | 5 | 0 |
+| fixes to `--after-save` and guests | 8 | 6 | AFTERSAVE |
+| fixes to the planner, charges and the library | 9 | 8 | 1 |
+
+So 22 of 26 finds in the fixes were new. Nearly all were in rules that now decide more than 0.5's did: when a restored end is final, when a copy is left out, and who gets a signal. The second mends have had no independent test.
+
+## Scripts that a sound fix has spoilt
+
+| script | why | what stands in |
+| --- | --- | --- |
+| A start is dated by the end of an outage. | With two phases, a job that is only placed cannot begin in an outage, so it finds no scene. | A copy lets the order to start reach a paused agent first. It was 23 s late with two phases alone, and is right with the fix. |
+| A guest in a chain is locked out after a requeue. | A guest's replicas now leave last, so the old run answers the script's `release`, and its 15 s begin too early. | A copy waits for that run to leave, with the same limits. It fails on f0e1db66, and passes now. |
+
+Each copy had a second reader.
+
+## Changed checks that a second reader found looser
+
+| check | how | now |
+| --- | --- | --- |
+| `simulation/features/sets.py` | It excuses a restored part whenever a sibling has timed out. | Narrowed to sets that are no script. The rest stays. |
+| `invariants.py`, `test_halting.py` | One excused too much, and one had dropped a write. | Both are exact again. |
+| `faults/checkers/usage.py` | Late hours may be missing or doubled, and an outage is excused even if the record came. The sum is still exact. | Open. |
+| `simulation/charges.py`, `generated/test_views.py` | They partly trust the product's own figures for outages and corrections. | Open. |
+| `slurm/spies.py` | It sees the order in one request, and no longer the order of effect. | Open. |
+| `core/test_hooks.py`, `replication/test_outages.py` | One lost a late failure of a withdrawn attempt. One no longer runs a leader against lost answers. | Open. |
+| `simulation/idle_room.py`, `guest/test_joining.py` | A grace also begins when a roll call ends. A test calls the landlord's check itself. | Open. |
+
+The fault run's P2 now lets a job of one server be withdrawn on standby, by the same conditions as a gang. Its P1 no longer excuses a server that was dead before the placement.
+
+## Leads
+
+- Seed 620006 of `--features restores stops loans` fails at 0630a86c: a released job crashes during a stop that a second restore forgets.
+- `bench/run peak` at 4,000 servers was slower than f0e1db66 in one pair of runs, on an overloaded machine. See [its page](peak-under-everyday-load.md).
+- No GPU could be had.
