@@ -304,13 +304,11 @@ def test_what_a_fence_has_booked_does_not_fall_when_the_true_end_comes(site):
 
 @pytest.mark.parametrize("backed_up", ["waiting", "running"])
 @pytest.mark.parametrize("may_run_again", [False, True])
-@pytest.mark.parametrize("doubt", [None, "a fence", "a peer", "a stop"])
+@pytest.mark.parametrize("doubt", [None, "a fence"])
 def test_a_forgotten_failure_is_final_only_if_no_fault_could_excuse_it(
     site, backed_up, may_run_again, doubt
 ):
-    spec = replace(ONE, borrow=may_run_again, stoppable=may_run_again and doubt == "a stop")
-    servers = (0, 1) if doubt == "a peer" else (0,)
-    job, backup = begin(site, replace(spec, accelerators=8 * len(servers)), backed_up, *servers)
+    job, backup = begin(site, replace(ONE, borrow=may_run_again), backed_up, 0)
     site.away = {0} if doubt == "a fence" else set()
     site.end(job, CRASH)
     if doubt == "a fence":

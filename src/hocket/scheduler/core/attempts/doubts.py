@@ -25,7 +25,7 @@ CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by h
 def is_end_unknown(state: State, job: Job) -> bool:
     """Whether a failure in the forgotten time may have had it run again.
 
-    Only the forgotten log knew whether a stop, a fence or a cut was to blame, which is free.
+    One that no log heard may have been taken for a loss, which costs no restart.
     An exit that is lost may also hide a requeue, or a start that failed.
     """
     if not job.restored:
@@ -35,8 +35,7 @@ def is_end_unknown(state: State, job: Job) -> bool:
         for row in job.latest.rows
         if row.exit and row.times and row.times.ended_uptime_s <= state.ledger.recovery.uptime_s
     ]
-    may_be_lost = job.recovered.is_unconfirmed or job.latest.width > 1
-    may_be_excused = job.spec.stoppable or (job.may_run_again and may_be_lost)
+    may_be_excused = job.may_run_again and job.recovered.is_unconfirmed
     if may_be_excused and any(it.cause != "time_limit" and not it.is_success for it in forgotten):
         return True
     may_hide_a_run = job.may_requeue or not job.latest.all_started
