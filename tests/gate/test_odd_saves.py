@@ -4,7 +4,7 @@ import pytest
 
 from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
-from tests.gate.test_checked_stops import both
+from tests.gate.test_checked_stops import COUNT, both
 from tests.gate.test_exact_resumes import EXACT, language_model
 from tests.installed import needs
 
@@ -143,3 +143,17 @@ torch.save, Stops._say = full, tell
 """
     assert "No space left" in run(tmp_path, script("habits", framework, habit), advised=True).error
     assert {*(tmp_path / "told").read_text().split()} == {"0.0", "open", "failed"}
+
+
+@both
+def test_a_stop_that_an_objection_declines_is_no_failed_save(tmp_path, framework):
+    habit = """
+from hocket.gate.stops import Stops
+def tell(stops, *given, usual=Stops._say):
+    usual(stops, *given), print(stops._last_save or "none", file=open("told", "a"))
+Stops._say = tell
+"""
+    job = run(tmp_path, script("habits", framework, habit + COUNT), [4])
+    told = (tmp_path / "told").read_text().split()
+    assert "model.count" in job.declines[0] and "open" in told
+    assert "failed" not in told and "none" in told[told.index("open") :]

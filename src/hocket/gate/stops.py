@@ -87,6 +87,7 @@ class Stops:
         self._pace = Pace()
         self._kept_s = 0.0  # the work until then is in a checkpoint
         self._last_save = ""  # or "open", "failed" or "whole"; only a whole one is copied
+        self._before_ask, self._if_declined = "", "failed"  # what that was, and would become
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
         self._has_seen_the_signal = False
@@ -144,6 +145,11 @@ class Stops:
     def note_failed_save(self) -> None:
         """Within `saving`, if no checkpoint comes of it, and yet no error is raised."""
         self._last_save = "failed"
+
+    def note_nothing_spoiled(self) -> None:
+        """Before `park`, if this process's save has raised no error. A decline then fails none."""
+        if not self._is_forced:
+            self._if_declined = self._before_ask
 
     def note_steps_left(self, steps: float) -> None:
         """Lets Hocket plan for the job's end. Call it after each step, at least in rank 0.
@@ -204,7 +210,9 @@ class Stops:
         self._again_by_s = now_s + (due_s - now_s) * SHARE_FOR_A_TRY if due_s else math.inf
         if self._is_forced and shim and not shim.ask:  # it will look at the checkpoint only later
             self._saved_from_s = now_s
-        self._last_save = "open"
+        if self._last_save != "open":
+            self._before_ask = self._last_save
+        self._last_save, self._if_declined = "open", "failed"
         self._say(*self._said[:3])
         return Ask(self._is_forced, due_s), False
 
@@ -235,7 +243,7 @@ class Stops:
         if may_try_again and save_again:
             self.park(_failure_of(save_again))
             return
-        self._last_save = "failed" if has_failed else "whole"
+        self._last_save = self._if_declined if has_failed else "whole"
         if not has_failed:
             self._stay_while_any_is_asked(shim)
             self._seen_ask = 0

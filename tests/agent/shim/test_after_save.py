@@ -287,3 +287,11 @@ def test_a_variable_with_no_value_does_not_lead_the_search_to_the_root(tmp_path,
     variables = {"PATH": f"{tmp_path}:{os.defpath}", "EMPTY": "", "FROM": "saves"}
     subprocess.run(search_named_paths(orders, 0), cwd=tmp_path, env=variables, check=True)
     assert (tmp_path / "searched").read_text() == "saves/\n"
+
+
+@known_bug("a background program that leaves with 0 is taken for a trainer")
+def test_a_monitor_does_not_let_half_a_fetch_be_copied(start):
+    job = start(f"mkdir saves; {python(LEAVES_ON_TERM.format(0))} & sleep 600", after_save=COPY)
+    job.cancel()
+    with the_bug():
+        assert not job.has("kept")

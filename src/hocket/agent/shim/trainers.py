@@ -94,6 +94,7 @@ class Trainers:
         self._is_forcing, self._asked_s = False, 0.0
         self._trainers: dict[socket.socket, _Trainer] = {}
         self._of_departed = set[str]()  # their last saves, until another trainer comes
+        self._has_spoiled = False  # one of those did, and no later save has been whole
         self._lock, self._selector = threading.Lock(), selectors.EpollSelector()
         self._listener, self._is_closed = socket.socket(socket.AF_UNIX), False
 
@@ -134,7 +135,17 @@ class Trainers:
         """How each trainer's stands, also if it has gone. Empty if none has ever registered."""
         said = self.registered().values()
         with self._lock:
-            return self._of_departed | set(map(self._last_save_of, said))
+            spoiled = {"failed"} if self._has_spoiled else set[str]()
+            return self._of_departed | spoiled | set(map(self._last_save_of, said))
+
+    def _note_change(self, before: Registration | None, now: Registration) -> None:
+        """A trainer that tells of no saves could never make up for another's, so it starts anew."""
+        if not before:
+            has_spoiled = self._has_spoiled or bool(self._of_departed & {"open", "failed"})
+            self._has_spoiled = has_spoiled and now.last_save is not None
+            self._of_departed.clear()
+        if now.last_save == "whole" and not (before and before.last_save == "whole"):
+            self._has_spoiled = False
 
     def _last_save_of(self, said: Registration) -> str:
         if said.last_save is not None:
@@ -245,8 +256,7 @@ class Trainers:
                     readable(str(said.get(name) or "")) for name in ("objection", "error")
                 )
                 is_saving, stall_s = bool(said.get("saving")), float(said.get("stall_s", 0))
-                if not trainer.said:
-                    self._of_departed.clear()
+                before = trainer.said
                 trainer.said = Registration(
                     str(said["state"]),
                     objection,
@@ -261,6 +271,7 @@ class Trainers:
                     kept_s if (kept_s := float(said.get("kept_s", 0))) > 0 else 0.0,
                     last if (last := said.get("last_save")) in _LAST_SAVES else None,
                 )
+                self._note_change(before, trainer.said)
                 trainer.said_s = time.monotonic()
             return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES
         return False
