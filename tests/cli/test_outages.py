@@ -15,7 +15,7 @@ from tests.cli.shell import Shell
 
 AWAY = Unavailable("unavailable", "no replica could serve this, and it changed nothing")
 SUCCEEDED = SimpleNamespace(job="7", state="succeeded", attempt=1, array=None, part=None)
-SUCCEEDED.label = "7"
+SUCCEEDED.label, SUCCEEDED.requeued_s = "7", None
 SUCCEEDED.submitted_s = SUCCEEDED.started_s = SUCCEEDED.finished_s = 1.0
 LOST = SimpleNamespace(**vars(SUCCEEDED) | {"state": "failed"}, outcome="was lost", exit_code=9)
 LOST.first_failed = LOST.failed_rank = None

@@ -44,7 +44,7 @@ task is *held*, which means prepared for good.
 from collections.abc import Sequence
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from hocket.model.detours import MOST_SIGHTINGS, Sighting, open_paths
@@ -190,7 +190,8 @@ class Launch(Struct, frozen=True, gc=False):
     submission: bytes = b""  # sealed, and kept with that; what the job needs to run again
     tap: Tap | None = None
     parts: tuple[PlacedPart, ...] = ()  # those of its set that have a place, with its own
-    evicted: bool = False  # with `stop`: it gives way, and will run again
+    # With `stop`: it gives way, and will run again. Every launch carries the name, so it is short.
+    evicted: bool = field(default=False, name="out")
 
     @property
     def places(self) -> tuple[int, ...]:
