@@ -74,6 +74,7 @@ class Checks:
         self.progress: dict[str, tuple[int, int]] = {}  # the furthest that any answer has shown
         self.widths: defaultdict[str, set[int]] = defaultdict(set)  # by job, of its begun attempts
         self.out_of_time: set[tuple[str, int]] = set()  # attempts that ran to their limits
+        self.told_to_end: set[tuple[str, int]] = set()  # attempts, by some task's own agent
         self.agents: dict[int, str] = {}  # the incarnation of each that is running
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
@@ -340,6 +341,13 @@ class Checks:
         kinds = self._stopped, self._withdrawn, self._sent_back
         return any((job_id, attempt) in each for each in kinds)
 
+    def _missed_its_stop(self, job: Job) -> bool:
+        """Whether a restore forgot the order before it had reached any task."""
+        attempt = job.id, job.attempt
+        is_known = job.latest.order("checkpoint") or job.latest.order("eviction")
+        was_ordered = attempt in self._stopped or attempt in self._sent_back
+        return job.restored and was_ordered and not (is_known or attempt in self.told_to_end)
+
     def _check_size(self, launch: Launch) -> None:
         if not launch.spec.min_accelerators:
             return
@@ -447,6 +455,7 @@ class Checks:
             excused = self._powerless if self._outlives_faults.get((job_id, job.attempt)) else ()
             attempts = ((job_id, n) for n in self._attempts[job_id])
             failures = sum(not (self._is_free(*each) or each in excused) for each in attempts)
+            failures += self._missed_its_stop(job) and (job_id, job.attempt) not in excused
             is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
             failed = job.state == "failed" and not is_out_of_time
             failed = failed and job_id not in self._ended_with_sets

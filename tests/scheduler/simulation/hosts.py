@@ -235,12 +235,23 @@ class Host:
                     self._stop(agent, instruction)
                 case events.SetTimeLimit(name, version, float() | int() as limit_s):
                     self._set_limit(name, version, limit_s)
-                case events.ForgetTask(name, kept):
-                    self._kept_ends.append(kept)
-                    self.disk.pop(name, None)
-                    self._table.pop(name, None)
+                case events.KeepTicket() | events.ForgetTask():
+                    self._write(instruction)
         agent.validate()
         self._follow_launches(agent)
+
+    def _write(self, order: events.KeepTicket | events.ForgetTask) -> None:
+        match order:
+            case events.KeepTicket(name, ticket):  # with any orders to stop, for a later agent
+                if process := self.processes.get(name):
+                    process.launch = replace(process.launch, ticket=ticket)
+                for records in self.disk, self._table:
+                    if name in records:
+                        records[name] = replace(records[name], ticket=ticket)
+            case events.ForgetTask(name, kept):
+                self._kept_ends.append(kept)
+                self.disk.pop(name, None)
+                self._table.pop(name, None)
 
     def _follow_launches(self, agent: AgentState) -> None:
         for launch in agent.launches:
@@ -253,7 +264,9 @@ class Host:
     def _stop(self, agent: AgentState, order: events.TaskInstruction) -> None:
         if not (process := self.processes.get(order.task)):
             return
-        process.ending |= isinstance(order, events.StopTask)
+        if isinstance(order, events.StopTask):
+            process.ending = True
+            self._checks.told_to_end.add((order.task.job, order.task.attempt))
         match order:
             case events.PrepareStop(name, stop) if stop == process.asked:
                 self.loop.call_soon(self._report_answer, name)

@@ -1,5 +1,7 @@
 """Servers that fail their health checks, prologs or epilogs, or are accused of being slow."""
 
+from collections import defaultdict
+
 from hocket.agent.core.events import HealthChecked
 from hocket.scheduler.core.state.commands import (
     Drain,
@@ -8,6 +10,7 @@ from hocket.scheduler.core.state.commands import (
     Release,
     Reported,
 )
+from hocket.scheduler.core.state.failed_prologs import MOST_ROUNDS
 from tests.scheduler.simulation.features import Feature
 from tests.scheduler.simulation.hooks import FakeHooks
 
@@ -17,6 +20,7 @@ class SickServers(Feature):
 
     def __init__(self, stream):
         super().__init__(stream)
+        self._failed_prologs = defaultdict(set)  # by user: a server, a job and an attempt
         self._hooked = [host for host in stream.hosts if self.chance(0.7)]
         for host in self._hooked:
             host.hooks = FakeHooks(host)
@@ -47,6 +51,15 @@ class SickServers(Feature):
             for task in self.state.servers[command.server].tasks:
                 if not self.state.row_of(task).started:
                     self.checks.excuse((task.job, task.attempt))
+            if (refused := command.status.refused) and (job := self.state.jobs.get(refused[0])):
+                self._failed_prologs[job.user].add((command.server, *refused))
+
+    def after(self, command, result):
+        """So are a user's many failed prologs, for which her jobs on standby anywhere are held."""
+        for job in filter(None, map(self.state.jobs.get, self.state.changes.replaced)):
+            is_barred = "prolog" in job.holds and len(self._failed_prologs[job.user]) >= MOST_ROUNDS
+            if is_barred and job.stop_cause == "withdrawal" and job.latest.standby:
+                self.checks.excuse((job.id, job.attempt))
 
     def mend(self):
         held = self.state.by_state["held"].values()
