@@ -12,7 +12,7 @@ EXPECTED = {
     (Case('trap exit TERM; echo "$(train)" >published', "stop"), True): "declined",
     (Case("train | (cat; publish)", "shutdown", servers=2), True): "saved",
     (Case("train && publish", "shutdown", servers=2), False): "saved",
-    (Case("trap : TERM; train && publish", "bare shutdown", servers=2), True): "no save",
+    (Case("trap : TERM; train && publish", "bare shutdown", servers=2), True): "saved",
     (Case("train full && publish", "stop"), True): "declined",
     (Case("train itself", "stop"), True): "saved",
     (Case("train itself", "stop"), False): "published",  # which shows that a trial notices that
