@@ -13,10 +13,17 @@ Three tested f0e1db66 while the fixes were made. Four more then read the fixes, 
 | the operator's tools, at f0e1db66 | 4 | | 2 |
 | fixes to restores and starts | 4 | 3 | 1 |
 | fixes to voids, agents and sets | 5 | 5 | 0 |
-| fixes to `--after-save` and guests | 8 | 6 | AFTERSAVE |
+| fixes to `--after-save` and guests | 8 | 6 | 1 |
 | fixes to the planner, charges and the library | 9 | 8 | 1 |
 
 So 22 of 26 finds in the fixes were new. Nearly all were in rules that now decide more than 0.5's did: when a restored end is final, when a copy is left out, and who gets a signal. The second mends have had no independent test.
+
+## The scripts of the known bugs
+
+161 of the 169 ran at 9dcff445, on a busy machine. 132 showed the right behaviour, 28 showed their bug, and one found no scene. One of the 28, and that last one, are the spoilt scripts below.
+The seven on the limits of a full site were not run, and their bugs are untouched.
+
+Many fixes had their test written with them or after them, and not first as an expected failure. Some open bugs still have no test. [Known issues](../docs/known-issues.md) marks those.
 
 ## Scripts that a sound fix has spoilt
 
@@ -40,6 +47,21 @@ Each copy had a second reader.
 | `simulation/idle_room.py`, `guest/test_joining.py` | A grace also begins when a roll call ends. A test calls the landlord's check itself. | Open. |
 
 The fault run's P2 now lets a job of one server be withdrawn on standby, by the same conditions as a gang. Its P1 no longer excuses a server that was dead before the placement.
+
+## What the fixes cost
+
+Three alternate runs of each commit, on 32 cores with nothing else, at 12,000 servers. The functions of `bench/run scale` ran on one site, with waits for quiet cut from 60 s to 10.
+
+| | f0e1db66 | fb902950 |
+| --- | --- | --- |
+| acknowledged a second, of 3,000 offered | 2,669, 2,644, 2,458 | **1,964, 2,083, 2,007** |
+| their 99th percentile, in s | 10.5, 11.1, 13.1 | **18.0, 19.4, 18.5** |
+| the busiest replica's cores, at 500 a second | 0.69, 0.72, 0.73 | 0.78, 0.79, 0.74 |
+| s to the next acknowledgement after the leader is killed | 0.19, 0.99, 0.29 | **2.12, 1.16, 1.02** |
+| s to submit and start 18,120 jobs of one server | 42.4, 34.9, 33.7 | 35.9, 37.8, 39.1 |
+| median ms to a start, at 20 a second | 124, 391, 171 | 117, 195, 113 |
+
+So a flood lost a quarter of its rate, and a failover takes longer. The starts are too noisy to show what two phases cost, and are not comparable with those in docs/scale.md.
 
 ## Leads
 
