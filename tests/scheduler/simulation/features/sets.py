@@ -113,7 +113,7 @@ class Sets(Feature):
             assert len(parts_of(state, first)) == first.spec.part.count or first.restored
         changed = filter(None, map(state.jobs.get, state.changes.replaced))
         parts = [job for job in changed if job.spec.part]
-        unexcused = (it for it in parts if (it.id, it.attempt) not in self._excused)
+        unexcused = (it for it in parts if (it.id, it.latest.number) not in self._excused)
         followers = {it.id for it in unexcused if orders_for_its_set(it)}
         for job in parts:
             self._check_start(job)
@@ -141,8 +141,8 @@ class Sets(Feature):
         self._begun[first] = live
 
     def _judge_its_end(self, job, followers):
-        """Of an attempt that the log has ended for the sake of its set."""
-        attempt, others = (job.id, job.attempt), parts_of(self.state, job)
+        """Of an attempt that the log has ended for its set. A release raises `job.attempt` too."""
+        attempt, others = (job.id, job.latest.number), parts_of(self.state, job)
         others = [it for it in others if it.id != job.id]
         has_ended = any(it.cancelled or it.state == "failed" for it in others)
         if job.cancelled and "of its set" in job.reason:
