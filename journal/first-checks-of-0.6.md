@@ -46,6 +46,8 @@ Each copy had a second reader.
 | `core/test_hooks.py`, `replication/test_outages.py` | One lost a late failure of a withdrawn attempt. One no longer runs a leader against lost answers. | Open. |
 | `simulation/idle_room.py`, `guest/test_joining.py` | A grace also begins when a roll call ends. A test calls the landlord's check itself. | Open. |
 
+The simulation's referee also excuses a job on standby whose user is barred for failed prologs, and counts a crash whose forgotten stop reached no task. [Their page](bugs/the-simulation-misjudged-forgotten-stops-and-barred-users.md) has the seeds. A second reader found both narrow.
+
 The fault run's P2 now lets a job of one server be withdrawn on standby, by the same conditions as a gang. Its P1 no longer excuses a server that was dead before the placement.
 
 ## What the fixes cost
@@ -61,10 +63,16 @@ Three alternate runs of each commit, on 32 cores with nothing else, at 12,000 se
 | s to submit and start 18,120 jobs of one server | 42.4, 34.9, 33.7 | 35.9, 37.8, 39.1 |
 | median ms to a start, at 20 a second | 124, 391, 171 | 117, 195, 113 |
 
-So a flood lost a quarter of its rate, and a failover takes longer. The starts are too noisy to show what two phases cost, and are not comparable with those in docs/scale.md.
+So a flood lost a quarter of its rate. The starts are too noisy to show what two phases cost, and are not comparable with those in docs/scale.md.
+
+**The flood's loss is not explained.** On sites with no agents, side by side on a busy machine, a submission cost the leader 12% more CPU: 386 µs against 345. Reading the proposal back, wrapping it again and the new checks are about 10 of those 41.
+Not tested: the leader now applies an entry before it tells the followers, each append has a third write, and `api/shares.py` can pause a caller that holds one of its places. The benchmark also gives users to replicas by an unseeded choice. Pin that, then bisect `most_acks`.
+
+**The failover is not shown to be slower.** Both commits take about 0.3 s, or about 1.2 s if the killed member led the store, and the table did not record which. One of 13 further kills of the new code took 3.4 s, which is over the target, for no known reason.
+
+`bench/run teams --stride 32`, on 8 sites with 3 seeds each, gave a goodput of 93.61 at f0e1db66 and 93.48 at 42f5c62f. No guard was broken. `many-teams` lost 1.06 points and `itp-early` 0.31, while `large-pods` gained 0.46.
 
 ## Leads
 
-- Seed 620006 of `--features restores stops loans` fails at 0630a86c: a released job crashes during a stop that a second restore forgets.
 - `bench/run peak` at 4,000 servers was slower than f0e1db66 in one pair of runs, on an overloaded machine. See [its page](peak-under-everyday-load.md).
 - No GPU could be had.
