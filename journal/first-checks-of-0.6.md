@@ -50,6 +50,14 @@ The simulation's referee also excuses a job on standby whose user is barred for 
 
 The fault run's P2 now lets a job of one server be withdrawn on standby, by the same conditions as a gang. Its P1 no longer excuses a server that was dead before the placement.
 
+## The fault run
+
+**It failed.** Seed 819100 of 1a27b812 had 1,306 faults and 58,393 acknowledged jobs, in 27 minutes, and **one violation**. Every schedule brought about its situation. Other tests ran beside it, at loads of 100 to 170 on 32 cores.
+It is the seed that failed 14 jobs after a blackout in [0.5's last run](the-last-checks-of-0.5.md#the-fault-run). None failed so now. No new seed was run, and the last fixes to `--after-save` and to restores came after that commit.
+
+In `dead-leaf`, server 12 was switched off 23 s after its rack was cut off, "because it is silent, and its jobs have stalled". The schedule allows none before it has paused its own job, which was on servers 8, 9 and 13. No process ran on server 12 during the cut.
+A guess is that a job was placed there just after the cut, never began, and was then ended, which `has_ended_elsewhere` takes for a stall. Two phases would make that likelier. Neither the product nor the checker was changed.
+
 ## What the fixes cost
 
 Three alternate runs of each commit, on 32 cores with nothing else, at 12,000 servers. The functions of `bench/run scale` ran on one site, with waits for quiet cut from 60 s to 10.
@@ -70,7 +78,7 @@ Not tested: the leader now applies an entry before it tells the followers, each 
 
 **The failover is not shown to be slower.** Both commits take about 0.3 s, or about 1.2 s if the killed member led the store, and the table did not record which. One of 13 further kills of the new code took 3.4 s, which is over the target, for no known reason.
 
-`bench/run teams --stride 32`, on 8 sites with 3 seeds each, gave a goodput of 93.61 at f0e1db66 and 93.48 at 42f5c62f. No guard was broken. `many-teams` lost 1.06 points and `itp-early` 0.31, while `large-pods` gained 0.46.
+`bench/run teams --stride 32`, on 8 sites with 3 seeds each, gave a goodput of 93.61 at f0e1db66 and 93.48 at 42f5c62f. No guard was broken. `many-teams` lost 1.06 points and `itp-early` 0.31, while `large-pods` gained 0.46. Six further seeds gave 93.64 and 93.66, and that loss did not recur. On two of them `itp-pods` breaks the guard, alike at both commits.
 
 ## Leads
 
