@@ -20,7 +20,7 @@ So 22 of 26 finds in the fixes were new. Nearly all were in rules that now decid
 
 ## The scripts of the known bugs
 
-161 of the 169 ran at 9dcff445, on a busy machine. 132 showed the right behaviour, 28 showed their bug, and one found no scene. One of the 28, and that last one, are the spoilt scripts below.
+162 of the 169 ran, all but one at 9dcff445 on a busy machine. 133 showed the right behaviour, 28 showed their bug, and one found no scene. One of the 28, and that last one, are the spoilt scripts below.
 The seven on the limits of a full site were not run, and their bugs are untouched.
 
 Many fixes had their test written with them or after them, and not first as an expected failure. Some open bugs still have no test. [Known issues](../docs/known-issues.md) marks those.
@@ -57,6 +57,15 @@ It is the seed that failed 14 jobs after a blackout in [0.5's last run](the-last
 
 In `dead-leaf`, server 12 was switched off 23 s after its rack was cut off, "because it is silent, and its jobs have stalled". The schedule allows none before it has paused its own job, which was on servers 8, 9 and 13. No process ran on server 12 during the cut.
 A guess is that a job was placed there just after the cut, never began, and was then ended, which `has_ended_elsewhere` takes for a stall. Two phases would make that likelier. Neither the product nor the checker was changed.
+
+## CI
+
+At 9dcff445, on an overloaded machine, 35 tests failed. At 37e2a854, on a clean clone, **two failed** and 10,891 passed, in 17 minutes without the set-up. The source has not changed since, and CI was not run again. Both failures are races in the product, and both are known issues.
+
+| test | alone, under load | now |
+| --- | --- | --- |
+| `test_a_rank_may_end_with_a_collective_that_it_never_awaited` | It hangs in a few runs of a hundred. | The test [avoids the race](bugs/the-gloo-tap-hangs-or-aborts-a-job-at-its-end.md). |
+| `test_a_program_that_ignores_the_warning_keeps_its_grace_after_the_traps` | It fails 3 of 82 runs, and 3 of 128 at f0e1db66. | Unchanged, so it can fail again. A guess is that `WindingUp._others_than` misses a process while its parent exits. |
 
 ## What the fixes cost
 

@@ -125,12 +125,15 @@ def test_a_destroyed_group_is_gone_so_that_the_next_training_can_meet(tmp_path):
 def test_a_rank_may_end_with_a_collective_that_it_never_awaited(tmp_path, ending):
     script = f"""
         def main():
+            global work  # or gloo's thread may free it, which can still hang; see the known issues
             distributed.init_process_group("gloo")
             model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
             model(torch.ones(2)).sum().backward()
             if not rank:
                 wait_for("leaving")
                 time.sleep(3)  # the later it is, the further the other has got with its exit
+            else:
+                time.sleep(2)  # likewise for the collective of `backward`
             work = distributed.reduce(total := torch.ones(1), 0, async_op=True)
             open(f"{{folder}}/leaving", "w").close() if rank else work.wait()
             assert rank or total == 2
