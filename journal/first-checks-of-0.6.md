@@ -58,6 +58,19 @@ It is the seed that failed 14 jobs after a blackout in [0.5's last run](the-last
 In `dead-leaf`, server 12 was switched off 23 s after its rack was cut off, "because it is silent, and its jobs have stalled". The schedule allows none before it has paused its own job, which was on servers 8, 9 and 13. No process ran on server 12 during the cut.
 A guess is that a job was placed there just after the cut, never began, and was then ended, which `has_ended_elsewhere` takes for a stall. Two phases would make that likelier. Neither the product nor the checker was changed.
 
+## The outside check
+
+An independent checker of 0.5's promises ran once on the last source, with 3 minutes of faults, seed 7, and the submission that halted 0.5. Other tests ran beside it. **It found 115 violations.** None was of a lost job, a double start or a shared slot. A run on f0e1db66 had 66.
+
+| violations | what | reading |
+| --- | --- | --- |
+| 81 | The `finished_job_command` gets no `parts`, and so no `cancelled_with_the_set`. | An old bug, which the new field shows 80 times more. The records differ only in what that command heard. Open. |
+| 18 | The audit log has refused signals. | An old bug. Open. |
+| 8 | A user's total is up to 1.6 s above the sum of the jobs. | Probably the new late hours, which the checker does not add. Not verified. |
+| 4 | A job whose prolog failed three times "was not held". | The one that was read was held, in new words that the checker does not know. |
+| 3 | A list showed a job that the lookups around it did not. | Both jobs ran for about half a second after their dependencies were met. Not explained. |
+| 1 | A job was charged 18.2 s, where 16.9 were allowed. | The checker takes it for the bug of a server that dies in an outage. Not read, so that fix may be incomplete. |
+
 ## CI
 
 At 9dcff445, on an overloaded machine, 35 tests failed. At 37e2a854, on a clean clone, **two failed** and 10,891 passed, in 17 minutes without the set-up. The source has not changed since, and CI was not run again. Both failures are races in the product, and both are known issues.
