@@ -19,6 +19,7 @@ from hocket.model import words
 from hocket.model.plan import Placement
 from hocket.model.planning import Start
 from hocket.scheduler.core.attempts import backoff, tasks, vacating
+from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.job import Claim, Job
 from hocket.scheduler.core.state.leaving import Cause
 from hocket.scheduler.core.state.state import State
@@ -93,6 +94,8 @@ def claim(state: State, job: Job, start: Start, untimed: bool, where: str) -> No
     names = words.listing([each.id for each in leaving], 4)
     event = f"takes {where} back from {'job' if len(leaving) == 1 else 'jobs'} {names}"
     state.put_job(replace(job.with_backoff(room_until_s=0.0, claim=claimed), room=()), event)
+    if job.is_element:  # the next may now enter the queue
+        state.follow_up(elements.array_of(state, job))
 
 
 def touched(state: State) -> Iterator[tuple[str, bool]]:

@@ -14,7 +14,7 @@ from hocket.model import words
 from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
 from hocket.scheduler.core.attempts import doubts, holds, lifecycle
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.array_index import turn
+from hocket.scheduler.core.state.array_index import turn, waits_for_a_place
 from hocket.scheduler.core.state.array_progress import Dropped
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -48,11 +48,12 @@ def backlogs(state: State) -> dict[str, int]:
     """By an array's last queued element, how many more are kept out only by `MOST_QUEUED`."""
     found = {}
     for name, index in state.arrays.items():
-        if len(queued := index.by_state["queued"]) >= MOST_QUEUED:
-            array = state.jobs[name]
+        if index.queued_at.total() >= MOST_QUEUED:
+            array, latest = state.jobs[name], sorted(index.by_state["queued"], reverse=True)
+            queued = (state.jobs[element_id(name, each)] for each in latest)
             room = (elements.limit_of(array) or MOST_ELEMENTS) - state.admitted(name)
             waiting = len(index.ready) + _free_unmade(array)
-            found[element_id(name, max(queued))] = min(waiting, max(0, room))
+            found[next(filter(waits_for_a_place, queued)).id] = min(waiting, max(0, room))
     return found
 
 

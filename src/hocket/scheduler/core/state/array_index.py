@@ -12,7 +12,7 @@ ROOM_KEPT = 100  # an array is sure of room for the records of so many admitted 
 class ArrayIndex:
     def __init__(self) -> None:
         self.by_state: defaultdict[JobState, set[int]] = defaultdict(set)  # indices
-        self.queued_at: Counter[int] = Counter()  # by priority
+        self.queued_at: Counter[int] = Counter()  # by priority, of those that wait for a place
         self.ready: list[tuple[int, int]] = []  # the turns of those held only for their array
         self.kept_bytes = 0  # as last counted
 
@@ -31,14 +31,19 @@ class ArrayIndex:
     def note(self, old: Job | None, new: Job) -> None:
         if old:
             self.by_state[old.state].remove(old.index)
-            self.queued_at[old.spec.priority] -= old.state == "queued"
+            self.queued_at[old.spec.priority] -= waits_for_a_place(old)
             if old.is_ready:
                 del self.ready[bisect_left(self.ready, turn(old, old.index))]
         if not new.is_finished:
             self.by_state[new.state].add(new.index)
-            self.queued_at[new.spec.priority] += new.state == "queued"
+            self.queued_at[new.spec.priority] += waits_for_a_place(new)
             if new.is_ready:
                 insort(self.ready, turn(new, new.index))
+
+
+def waits_for_a_place(element: Job) -> bool:
+    """One that claims lent slots is still queued, but the planner has placed it."""
+    return element.state == "queued" and not element.claim
 
 
 def unmade_state(array: Job) -> JobState:
