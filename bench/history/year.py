@@ -30,6 +30,7 @@ from hocket.site.config import Site
 from hocket.site.create import create_site, local_replicas
 from hocket.site.tls import client_context
 from hocket.store.gateway import OutcomeUnknown
+from hocket.store.layout import seal_chunk
 from hocket.store.opening import open_store
 from tests.scheduler.core.driver import FOUR_SERVERS, Driver
 
@@ -138,6 +139,6 @@ async def _begin_log(site: Site, data: Path, made: Year) -> None:
             assert await log.append((driver.epoch, position), driver.epoch, entry)
         assert await log.begin_snapshot(Manifest(), ledger.position)
         for number, chunk in enumerate(chunks):
-            assert await log.put_chunk(ledger.position, number, chunk)
+            assert await log.put_chunk(ledger.position, number, seal_chunk(chunk))
         size_bytes = sum(map(len, chunks))
         assert await log.publish_snapshot(Manifest(ledger.position, len(chunks), size_bytes))

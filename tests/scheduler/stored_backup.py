@@ -14,6 +14,7 @@ from hocket.model.planning import Replan
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.replication.log import ENTRIES_SPARED, Log, Manifest
+from hocket.store.layout import seal_chunk
 from hocket.store.operator import operate
 from tests.scheduler.core.driver import OK, Driver
 from tests.store.members import running_members
@@ -45,7 +46,7 @@ async def write(folder: Path) -> Path:
             assert await log.append((site.epoch, last), site.epoch, entry)
         assert await log.begin_snapshot(Manifest(), position)
         for number, chunk in enumerate(chunks):
-            assert await log.put_chunk(position, number, chunk)
+            assert await log.put_chunk(position, number, seal_chunk(chunk))
         assert await log.publish_snapshot(Manifest(position, len(chunks), sum(map(len, chunks))))
         await operator.copy_store(folder / "backup")
     return folder / "backup"

@@ -7,7 +7,6 @@ it. The history follows, from the replicas. The file is still one that etcd's ow
 
 import asyncio
 import tempfile
-import zlib
 from collections.abc import Iterator
 from functools import partial
 from itertools import takewhile
@@ -155,7 +154,7 @@ def _values(state: State) -> Iterator[tuple[bytes, bytes]]:
     ledger = state.ledger
     manifest = layout.Manifest(position := ledger.position)
     for number, chunk in enumerate(snapshot.encode(state)):
-        yield layout.chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED)
+        yield layout.chunk_key(position, number), layout.seal_chunk(chunk)
         manifest = layout.Manifest(position, number + 1, manifest.size_bytes + len(chunk))
     yield layout.MANIFEST_KEY, msgpack.encode(manifest)
     yield layout.DRAFT_KEY, b"%d" % position

@@ -102,6 +102,10 @@ def start_of_entry(key: bytes, value: bytes, what: str = "the store's log") -> E
         raise Damaged("an entry of the store's log cannot be read") from None
 
 
+def seal_chunk(chunk: bytes) -> bytes:
+    return zlib.compress(chunk, zlib.Z_BEST_SPEED)
+
+
 def open_chunk(key: bytes, value: bytes) -> bytes:
     try:
         return zlib.decompress(value)

@@ -16,7 +16,7 @@ from hocket.scheduler.replication import compaction, leadership
 from hocket.scheduler.replication.log import Log, Manifest
 from hocket.scheduler.timeouts import DRAFT_STALLED_S
 from hocket.store.client import Put, Range
-from hocket.store.layout import MANIFEST_KEY
+from hocket.store.layout import MANIFEST_KEY, seal_chunk
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import MemoryStore
 from tests.scheduler.simulation.nodes import Node
@@ -152,7 +152,7 @@ def test_nor_does_a_member_that_is_behind_give_the_draft_that_was_replaced() -> 
         behind, site = Log(MemoryStore()), Driver()
         [chunk] = snapshot.encode(site.state)
         assert await behind.begin_snapshot(Manifest(), 5)
-        assert await behind.put_chunk(5, 0, chunk)
+        assert await behind.put_chunk(5, 0, seal_chunk(chunk))
         assert await behind.load_snapshot(published := Manifest(5, 1)) is None
         assert await behind.publish_snapshot(published)
         assert await behind.load_snapshot(published)

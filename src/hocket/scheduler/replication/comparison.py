@@ -9,11 +9,13 @@ A replica that has diverged answers nobody and does not lead. It reads the state
 store, and serves again once a comparison *confirms* its state.
 
 A snapshot is made only of a confirmed state, since every replica that starts later depends on it.
+A replica that has no witness replays the store into a second state, which takes as long and as much
+memory as a start. So it does that only if it is alone, if digests differ, or if the log is long.
 """
 
 import asyncio
 import logging
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -34,6 +36,7 @@ from hocket.scheduler.timeouts import now_s
 logger = logging.getLogger(__name__)
 
 DIGESTS_KEPT = 16
+SAMPLES_KEPT = 6  # while this replica or the others are behind with their digests
 UNREADABLE = 0  # stands for the digest of a state that cannot be read back
 HURRY = 4  # times the usual pace, for a digest that is late
 MOST_STEPS_A_TURN = 50  # of the event loop
@@ -78,10 +81,13 @@ class Comparison:
         self._log_follower = log_follower
         self._peers = peers
         self._period = 0  # of the last entry
-        self._due: Sample | None = None
+        self._due = deque[Sample](maxlen=SAMPLES_KEPT)
         self._wake = asyncio.Event()
         self._digester = Digester()
         self._sound: Sound | None = None  # the latest
+        self._passed_over = deque[Sound](
+            maxlen=SAMPLES_KEPT
+        )  # earlier ones, while it is unwitnessed
         self._last_misindexed = 0  # a position; a replay up to it may go wrong in the same way
         self._must_reload = False
         self._reloads = 0  # since it last served
@@ -94,7 +100,7 @@ class Comparison:
         )
         is_catching_up = now_s() - follower.current_s > timeouts.ELECTION_S
         if period != self._period and not is_catching_up:
-            self._due = self._sample()
+            self._due.append(self._sample())
             self._wake.set()
 
     async def run(self) -> None:
@@ -166,27 +172,54 @@ class Comparison:
             elif verdict != "missed":
                 self._reloads = 0
                 if digest != UNREADABLE:
-                    self._sound = Sound(sample, digest, checksum, verdict)
+                    self._note_sound(Sound(sample, digest, checksum, verdict))
                 if self._log_follower.divergence:
                     logger.warning("Answering again, with the state that was reloaded.")
                     self._log_follower.divergence = ""
 
-    async def confirmed(self) -> Sound | None:
-        """The latest state that is fit for a snapshot."""
-        if self._sound_entry[1] <= self._log_follower.upgraded_at or not self._sound:
+    async def confirmed(self, can_wait: bool) -> Sound | None:
+        """The latest state that is fit for a snapshot, which perhaps `can_wait` for a witness."""
+        upgraded_at = self._log_follower.upgraded_at
+        if self._sound_entry[1] <= upgraded_at or not (sound := self._sound):
             return None
-        sample, digest, _, verdict = sound = self._sound
-        if verdict == "unwitnessed":
-            replayed = await self._log_follower.replay(until=sample.image.entry[1])
-            if not replayed or (image := Image(replayed)).entry != sample.image.entry:
-                return None
-            await self._pace((digester := Digester()).take(image), "timely")
-            if digester.digest() != digest:
-                self._diverge(sample.image, "what the log makes of it")
-                return None
-            if self._sound is sound:
-                self._sound = sound._replace(verdict="confirmed")
-        return sound
+        if self._is_witnessed(sound):
+            return sound
+        is_disputed = len(self._peers.digests_of(self._sound_entry)) > 1
+        if can_wait and self._expects_a_witness() and not is_disputed:
+            later = (each for each in self._passed_over if each.sample.image.entry[1] > upgraded_at)
+            return next(filter(self._is_witnessed, later), None)
+        return sound if await self._agrees_with_the_log(sound) else None
+
+    def _is_witnessed(self, sound: Sound) -> bool:
+        """The others may have digested its entry since."""
+        digests = list(self._peers.digests_of(sound.sample.image.entry).values())
+        return sound.verdict == "confirmed" or (len(digests) > 1 and set(digests) == {sound.digest})
+
+    async def _agrees_with_the_log(self, sound: Sound) -> bool:
+        entry = sound.sample.image.entry
+        replayed = await self._log_follower.replay(until=entry[1])
+        if not replayed or (image := Image(replayed)).entry != entry:
+            return False
+        await self._pace((digester := Digester()).take(image), "timely")
+        if digester.digest() != sound.digest:
+            self._diverge(sound.sample.image, "what the log makes of it")
+            return False
+        if self._sound is sound:
+            self._sound = sound._replace(verdict="confirmed")
+        return True
+
+    def _note_sound(self, sound: Sound) -> None:
+        if sound.verdict == "confirmed" or not self._expects_a_witness():
+            self._passed_over.clear()
+        elif self._sound:
+            self._passed_over.appendleft(self._sound)
+        self._sound = sound
+
+    def _expects_a_witness(self) -> bool:
+        """After a stall of its own, a replica has heard none of the others for a moment."""
+        peers = self._peers
+        is_reached = any(map(peers.reaches, peers.others))
+        return is_reached or peers.lost_one_within(timeouts.DIGESTS_AWAITED_S)
 
     @property
     def _sound_entry(self) -> tuple[int, int]:
@@ -203,13 +236,17 @@ class Comparison:
         return Sample(Image(self._log_follower.state), self._log_follower.applied)
 
     async def _next_sample(self) -> Sample:
+        """The latest that another has digested, so that busy replicas meet. Or else the latest."""
         follower = self._log_follower
         while not self._due:
             await timeouts.wait(self._wake, timeouts.ELECTION_S)
             is_judged = self._sound and self._sound_entry[1] == follower.position
             if now_s() - follower.applied_s > timeouts.ELECTION_S and not is_judged:
-                self._due = self._sample()
-        sample, self._due = self._due, None
+                self._due.append(self._sample())
+        witnessed = [each for each in self._due if self._peers.digests_of(each.image.entry)]
+        sample = witnessed[-1] if witnessed else self._due[-1]
+        while self._due.popleft() is not sample:
+            pass
         return sample
 
     async def _pace(self, work: Iterator[object], pace: Pace) -> None:
@@ -254,12 +291,14 @@ class Comparison:
         logger.error("Answering nothing, because %s. See the runbook.", follower.divergence)
         self._diverged()
         self.divergences, self._must_reload, self._sound = self.divergences + 1, True, None
+        self._passed_over.clear()
 
     async def _reload(self) -> None:
         await asyncio.sleep(min(2**self._reloads - 1, timeouts.LONGEST_UNREADABLE_S))
         await self._log_follower.reload()
         self._must_reload, self._reloads = False, self._reloads + 1
-        self._due, self._digester = None, Digester()
+        self._due.clear()
+        self._digester = Digester()
 
 
 def _verdict(digests: dict[int, int], me: int, replicas: int, has_reloaded: bool) -> Verdict:

@@ -15,7 +15,6 @@ that dies or is deposed while it writes leaves nothing that can pile up.
 
 import asyncio
 import secrets
-import zlib
 from collections.abc import Sequence
 from itertools import takewhile
 from typing import Protocol
@@ -239,9 +238,9 @@ class Log:
         guards = _is_published(old), _is_draft(draft)
         return (await self._store.transact(guards, writes)).succeeded
 
-    async def put_chunk(self, position: int, number: int, chunk: bytes) -> bool:
+    async def put_chunk(self, position: int, number: int, sealed: bytes) -> bool:
         """False if a later draft has replaced this one."""
-        put = Put(chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED))
+        put = Put(chunk_key(position, number), sealed)
         progress = Put(PROGRESS_KEY, b"%s %d" % (self._writer, number))
         return (await self._store.transact(self._is_mine(position), [put, progress])).succeeded
 
