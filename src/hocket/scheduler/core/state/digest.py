@@ -1,7 +1,8 @@
 """A digest of the state: a number that is the same for equal states, however they were reached.
 
 It is the sum of a hash of each record. Records are frozen, so the next digest needs only the hashes
-of those that were replaced.
+of those that were replaced. Each hash is kept, so that none is made twice. A wide job is hashed in
+pieces, of which a change leaves most as they were.
 
 The bytes of a snapshot cannot be hashed as they are. Whether a default is left out depends on the
 value's identity, `0` may stand for `0.0`, and a set has another order in each process. So a record
@@ -13,7 +14,7 @@ import hashlib
 import operator
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from copy import copy
-from itertools import filterfalse, islice, zip_longest
+from itertools import chain, compress, filterfalse, islice, repeat
 from types import UnionType
 from typing import Annotated, Any, Union, get_args, get_origin
 
@@ -21,18 +22,23 @@ import msgspec
 from msgspec import Struct, msgpack
 from msgspec.structs import fields, replace
 
+from hocket.model.messages import Peer
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.snapshot import Checksum, Image
 from hocket.scheduler.core.state.state import State
 
 # A step takes about 0.2 ms. A request needs several turns of the event loop, and waits in each.
-COMPARED_A_STEP = 500
-HASHED_A_STEP = 5
+COMPARED_A_STEP = 4000
+HASHED_A_STEP = 15
+
+_CLUSTER = "cluster"
 
 _Record = Struct | bytes
 _Change = tuple[object, _Record | None, _Record | None]  # a name, the old value and the new
+_Pieces = dict[object, tuple[Any, tuple[Struct, ...]]]  # by name, each with its type
 
 
 class Digester:
@@ -40,21 +46,29 @@ class Digester:
 
     def __init__(self) -> None:
         self._image = Image(State())
-        self._sum = 0
+        self._sum = hash_record(_CLUSTER, self._image.cluster)
+        self._hashes: dict[object, int] = {_CLUSTER: self._sum}
         self._checksum = Checksum()
-        self._checksum.note("cluster", None, self._image.cluster)
+        self._checksum.note(_CLUSTER, None, self._image.cluster)
 
     def take(self, image: Image) -> Iterator[None]:
         """Goes on to this image, and yields after each step of the work."""
-        total, checksum = self._sum, copy(self._checksum)
+        total, checksum, hashes = self._sum, copy(self._checksum), dict[object, int]()
+        work = 0
         for changes in _changes(self._image, image):
-            for count, (name, old, new) in enumerate(changes, 1):
-                total += hash_record(name, new) - hash_record(name, old)
+            for name, old, new in changes:
                 checksum.note(name, old, new)
-                if count % HASHED_A_STEP == 0:
-                    yield
+                for key, hashed, cost in _hashes(name, old, new):
+                    total += hashed - hashes.get(key, self._hashes.get(key, 0))
+                    hashes[key] = hashed
+                    if (work := work + cost) >= HASHED_A_STEP:
+                        work = 0
+                        yield
             yield
         self._image, self._sum, self._checksum = image, total, checksum
+        self._hashes.update(hashes)
+        for key in compress(hashes, map(operator.not_, hashes.values())):
+            del self._hashes[key]
 
     def checksum(self) -> int:
         """That of the image's records, each as it was when it was digested."""
@@ -67,21 +81,47 @@ class Digester:
         return _hash((str(self._sum), ledger, self._image.finished))
 
 
-def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
+def _hashes(
+    name: object, old: _Record | None, new: _Record | None
+) -> Iterator[tuple[object, int, int]]:
+    """Of what has changed in a record: a key, the hash or else 0, and about what that cost."""
+    if not (_is_wide(old) or _is_wide(new)):
+        yield name, hash_record(name, new), 1
+        return
+    (_, before), (rest, now) = _in_pieces(old), _in_pieces(new)
+    yield name, hash_record(name, rest), HASHED_A_STEP
+    for key, (kind, piece) in now.items():
+        if key not in before or before[key][1] is not piece:
+            canonical = _canonical_decoder(kind).decode(msgpack.encode(piece))
+            yield key, _hash((key, canonical)), len(piece)
+    yield from ((key, 0, 0) for key in before.keys() - now.keys())
+
+
+def _is_wide(record: _Record | None) -> bool:
+    return isinstance(record, Job) and len(record.latest.rows.pages) > 1
+
+
+def _in_pieces(job: _Record | None) -> tuple[_Record | None, _Pieces]:
+    """What is left of a job, and its pieces."""
+    if not (isinstance(job, Job) and _is_wide(job)):
+        return job, {}
+    rows = job.latest.rows
+    pieces: _Pieces = {(job.id, "peers", 0): (tuple[Peer, ...], job.latest.peers)}
+    for number, page in enumerate(rows.pages):
+        pieces[job.id, "rows", number] = tuple[Row, ...], page
+    return job.with_attempt(rows=replace(rows, pages=()), peers=()), pieces
+
+
+def _changes(old: Image, new: Image) -> Iterator[Iterable[_Change]]:
     """The records that were added, replaced or removed, of `COMPARED_A_STEP` at a time."""
-    columns: list[tuple[Collection[object], Iterable[_Record | None], Iterable[_Record]]] = [
-        (["cluster"], [old.cluster], [new.cluster]),
-        (range(max(len(old.servers), len(new.servers))), old.servers, new.servers),
-    ]
+    if old.cluster is not new.cluster:
+        yield [(_CLUSTER, old.cluster, new.cluster)]
+    servers = max(len(old.servers), len(new.servers))
+    yield from _differences(range(servers), old.servers, new.servers)
     by_key: list[tuple[Mapping[Any, _Record], Mapping[Any, _Record]]]
-    by_key = [(old.recipes, new.recipes), (old.logins, new.logins)]
-    by_key.append((old.scripts, new.scripts))
-    columns += ((now, map(before.get, now), now.values()) for before, now in by_key)
-    for names, olds, news in columns:
-        rows = zip_longest(names, olds, news)
-        for _ in range(0, len(names), COMPARED_A_STEP):
-            yield [(name, a, b) for name, a, b in islice(rows, COMPARED_A_STEP) if a is not b]
+    by_key = [(old.recipes, new.recipes), (old.logins, new.logins), (old.scripts, new.scripts)]
     for before, now in by_key:
+        yield from _differences(now, map(before.get, now), now.values())
         keys = iter(before)
         for _ in range(0, len(before), COMPARED_A_STEP):
             removed = filterfalse(now.__contains__, islice(keys, COMPARED_A_STEP))
@@ -89,21 +129,42 @@ def _changes(old: Image, new: Image) -> Iterator[list[_Change]]:
     yield from _changed_jobs(old.jobs, new.jobs)
 
 
-def _changed_jobs(before: Collection[Job], now: Collection[Job]) -> Iterator[list[_Change]]:
+def _differences(
+    names: Collection[object], olds: Iterable[_Record | None], news: Iterable[_Record]
+) -> Iterator[Iterable[_Change]]:
+    """No line of Python runs for a record that is as it was."""
+    columns = iter(names), chain(olds, repeat(None)), chain(news, repeat(None))
+    for _ in range(0, len(names), COMPARED_A_STEP):
+        some, before, now = (list(islice(column, COMPARED_A_STEP)) for column in columns)
+        rows: Iterable[Any] = zip(some, before, now, strict=False)
+        yield compress(rows, map(operator.is_not, before, now))
+
+
+def _changed_jobs(before: list[Job], now: list[Job]) -> Iterator[Iterable[_Change]]:
     """Walks both in step, since a look-up of each job would miss the processor's cache.
 
     Jobs keep their order. One that has not would count as removed and added, for the same sum.
     """
-    olds, news = iter(before), iter(now)
-    for _ in range(0, len(now), COMPARED_A_STEP):
-        changes: list[_Change] = []
-        for new in islice(news, COMPARED_A_STEP):
-            while (old := next(olds, None)) is not new and old and old.id != new.id:
-                changes.append((old.id, old, None))
-            if old is not new:
-                changes.append((new.id, old, new))
+    place = 0
+    for first in range(0, len(now), COMPARED_A_STEP):
+        news = now[first : first + COMPARED_A_STEP]
+        olds = before[place : place + len(news)]
+        pairs = list(compress(zip(olds, news, strict=False), map(operator.is_not, olds, news)))
+        if all(old.id == new.id for old, new in pairs):  # none has left
+            changes: list[_Change] = [(new.id, old, new) for old, new in pairs]
+            changes += ((new.id, None, new) for new in news[len(olds) :])
+            place += len(olds)
+        else:
+            changes = []
+            for new in news:
+                while place < len(before) and before[place].id != new.id:
+                    changes.append((before[place].id, before[place], None))
+                    place += 1
+                if (old := before[place] if place < len(before) else None) is not new:
+                    changes.append((new.id, old, new))
+                place += 1
         yield changes
-    yield [(old.id, old, None) for old in olds]
+    yield ((old.id, old, None) for old in before[place:])
 
 
 def hash_record(name: object, record: _Record | None) -> int:
@@ -111,12 +172,10 @@ def hash_record(name: object, record: _Record | None) -> int:
         return 0
     if isinstance(record, bytes):
         return _hash((name, record))
-    if isinstance(record, Job):
-        spec = record.stored_spec  # the same, whether it is packed or not
-        packed = spec if isinstance(spec, bytes) else msgpack.encode(spec)
-        name = name, _canonical_decoder(JobSpec).decode(packed)
-        record = replace(record, stored_spec=b"")
-    return _hash((name, _canonical_decoder(record.__class__).decode(msgpack.encode(record))))
+    canonical = _canonical_decoder(record.__class__).decode(msgpack.encode(record))
+    if isinstance(record, Job) and isinstance(record.stored_spec, bytes):  # as if it were not
+        canonical.spec = _canonical_decoder(JobSpec).decode(record.stored_spec)
+    return _hash((name, canonical))
 
 
 def _hash(value: object) -> int:
