@@ -1,6 +1,7 @@
 import asyncio
 import gc
 import weakref
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,6 +17,7 @@ def test_allocations_set_off_no_collection_but_garbage_is_still_collected(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr(memory, "COLLECT_EVERY_S", 0.01)
+    monkeypatch.setattr(memory, "HEARTBEAT_S", 0.01)
 
     async def play() -> None:
         pacing = asyncio.create_task(memory.pace_collector())
@@ -31,3 +33,65 @@ def test_allocations_set_off_no_collection_but_garbage_is_still_collected(
 
     asyncio.run(play())
     assert gc.isenabled()
+
+
+@pytest.fixture
+def no_collector():
+    gc.disable()
+    gc.freeze()
+    yield
+    gc.unfreeze()
+    gc.enable()
+
+
+@pytest.mark.parametrize("held", [30_000, 300_000])
+def test_what_a_collection_walks_does_not_grow_with_the_heap(held: int, no_collector) -> None:
+    kept = [Cycle() for _ in range(held)]
+    memory.collect_young()
+    kept.append(Cycle())
+    assert len(gc.get_objects()) < 1_000
+
+
+def test_a_request_that_outlives_a_few_collections_is_not_frozen(no_collector) -> None:
+    request = Cycle()
+    garbage = weakref.ref(request)
+    memory.collect_young()
+    memory.collect_young()
+    del request
+    memory.collect_young()
+    assert not garbage()
+
+
+@pytest.mark.parametrize(
+    ("times_explained", "is_leading", "happens"),
+    [
+        (1.2, False, []),
+        (2.0, False, ["hand over", "collect"]),
+        (2.0, True, []),
+        (3.0, True, ["hand over", "collect"]),
+    ],
+)
+def test_frozen_garbage_is_bounded_and_a_leader_hands_over_before_it_collects(
+    times_explained: float, is_leading: bool, happens: list[str], no_collector, monkeypatch
+) -> None:
+    blocks, looks, happened = [0], [], []
+    monkeypatch.setattr(memory, "sys", Mock(getallocatedblocks=lambda: blocks[0]))
+    monkeypatch.setattr(memory, "TRIM_EVERY_S", 0.0)
+    heap, cycle = memory.Heap(), Cycle()
+    garbage = weakref.ref(cycle, lambda _: happened.append("collect"))
+    gc.freeze()
+    del cycle
+    blocks[0] = times_explained * memory.BLOCKS_A_RECORD * (100_000 + memory.LEAST_RECORDS)
+
+    async def hand_over() -> None:
+        happened.append("hand over")
+
+    def leads() -> bool:
+        if len(looks) == 3:  # what was left after a collection brings on no other
+            raise EOFError
+        looks.append(None)
+        return is_leading
+
+    with pytest.raises(EOFError):
+        asyncio.run(memory.bound_the_heap(heap, lambda: 100_000, leads, hand_over))
+    assert happened == happens and bool(garbage()) == (not happens)

@@ -4,6 +4,7 @@ Hocket's own policy takes seconds to load, or a minute to compile. A thread does
 best-fit can answer meanwhile.
 """
 
+import gc
 import os
 import signal
 import sys
@@ -32,12 +33,14 @@ from hocket.model.planning import (
 from hocket.planner.code_cache import CodeCache
 from hocket.planner.sets.planner import WithSets
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
-from hocket.scheduler.memory import tune_memory
+from hocket.scheduler.memory import MOST_UNFROZEN, Heap, collect_young, tune_memory
 from hocket.scheduler.planning import set_aside
 from hocket.scheduler.planning.columns import interned_requests
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for
-from hocket.scheduler.timeouts import LOAD_AGAIN_S, REASONS_S
+from hocket.scheduler.timeouts import COLLECT_EVERY_S, LOAD_AGAIN_S, REASONS_S
+
+BLOCKS_A_RECORD = 20  # of the heap, for each job or server
 
 
 class PlannerHost:
@@ -107,6 +110,27 @@ def _load(loaded: Event) -> None:
     loaded.set()
 
 
+class _Collector:
+    """Collects garbage between rounds, once the planner has loaded."""
+
+    def __init__(self) -> None:
+        gc.disable()
+        self._heap, self._collected_s = Heap(BLOCKS_A_RECORD), time.monotonic()
+        self._was_briefed = False
+
+    def after(self, round_: Round) -> None:
+        """A round with a cluster has made garbage of the whole planner before it."""
+        is_due = round_.cluster or time.monotonic() - self._collected_s > COLLECT_EVERY_S
+        if is_due or gc.get_count()[0] > MOST_UNFROZEN:
+            collect_young()
+        if is_due:
+            records = 0 if round_.cluster and self._was_briefed else round_.records
+            if self._heap.has_outgrown(records, is_leading=round_.decide_at_s is not None):
+                self._heap.collect_all(records)
+            self._collected_s = time.monotonic()
+        self._was_briefed |= bool(round_.cluster)
+
+
 def serve(policy: Policy, rounds: int, requests: BinaryIO, replies: BinaryIO) -> None:
     host, loaded = PlannerHost(policy), Event()
     if policy.startswith("hocket"):
@@ -115,6 +139,7 @@ def serve(policy: Policy, rounds: int, requests: BinaryIO, replies: BinaryIO) ->
     else:
         tune_memory()
         loaded.set()
+    collector: _Collector | None = None
     while header := requests.read(4):
         round_ = msgpack.decode(os.pread(rounds, int.from_bytes(header), 0), type=Round)
         try:
@@ -126,6 +151,8 @@ def serve(policy: Policy, rounds: int, requests: BinaryIO, replies: BinaryIO) ->
             reply = PlannerReply([], False, raised_on=job)
         replies.write(frame(replace(reply, is_loading=not loaded.is_set())))
         replies.flush()
+        if loaded.is_set():
+            (collector := collector or _Collector()).after(round_)
 
 
 if __name__ == "__main__":

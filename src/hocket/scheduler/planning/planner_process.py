@@ -7,13 +7,22 @@ each turn of the event loop, and a briefing has tens of megabytes.
 import asyncio
 import os
 import sys
+from collections.abc import Callable
+from contextlib import closing, suppress
+from pathlib import Path
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Decision, Fact, PlannerAnswer, Policy
 from hocket.scheduler.planning.set_aside import Treatment
-from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S, SECOND_PLANNER_S
+from hocket.scheduler.timeouts import (
+    FIRST_ROUND_S,
+    HEARTBEAT_S,
+    PLANNER_HUNG_S,
+    SECOND_PLANNER_S,
+)
 from hocket.site import linux
 
 HOST = "hocket.scheduler.planning.planner_host"  # not imported, so that a replica loads no NumPy
@@ -29,6 +38,7 @@ class Round(Struct, frozen=True):
     follows: bool = False  # the leader's planner answers these facts; see `Planner.stand_by`
     backlogs: dict[str, int] = {}  # with `WHOLE_QUEUE`: see `Planner.forecast`
     aside: dict[str, Treatment] = {}  # with `cluster`
+    records: int = 0  # jobs and servers, which explain the size of its heap
 
 
 class PlannerReply(Struct, frozen=True):
@@ -82,6 +92,13 @@ class _Host:
         length = int.from_bytes(await replies.readexactly(4))
         return msgpack.decode(await replies.readexactly(length), type=PlannerReply)
 
+    def starved_s(self) -> float:
+        """For how long it has waited for a core in all, if the kernel tells."""
+        with suppress(OSError, IndexError):
+            if process := self._process:
+                return int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1]) / 1e9
+        return 0.0
+
     def kill(self) -> asyncio.subprocess.Process | None:
         if process := self._process:
             self._process = None
@@ -91,8 +108,32 @@ class _Host:
         return process
 
 
+class _Patience:
+    """Ends a wait after so much time in which the planner could have answered.
+
+    That leaves out a pause of this process, after which the answer may only be unread, and the time
+    that the planner has waited for a core. One that is stopped or blocked waits for none.
+    """
+
+    def __init__(self, wait: asyncio.Timeout, limit_s: float, starved_s: Callable[[], float]):
+        self._wait, self._left_s, self._starved_s = wait, limit_s, starved_s
+        self._timer = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._look, None)
+
+    def close(self) -> None:
+        self._timer.cancel()
+
+    def _look(self, before_s: float | None) -> None:
+        loop, starved_s = asyncio.get_running_loop(), self._starved_s()
+        self._left_s -= HEARTBEAT_S - (0.0 if before_s is None else starved_s - before_s)
+        if self._left_s > 0:
+            self._timer = loop.call_later(HEARTBEAT_S, self._look, starved_s)
+        else:
+            self._wait.reschedule(loop.time())
+
+
 class PlannerProcess:
     def __init__(self, policy: Policy) -> None:
+        self.records: Callable[[], int] = int
         self._policy = policy
         self._host, self._has_answered = _Host(policy), False
 
@@ -106,9 +147,11 @@ class PlannerProcess:
         After `PlannerFailed`, the next one finds a new, empty planner.
         """
         play = self._host.play if self._has_answered else self._play_first
+        limit_s = PLANNER_HUNG_S if self._has_answered else FIRST_ROUND_S
         try:
-            async with asyncio.timeout(PLANNER_HUNG_S if self._has_answered else FIRST_ROUND_S):
-                outcome = await play(round_)
+            async with asyncio.timeout(None) as wait:
+                with closing(_Patience(wait, limit_s, self._host.starved_s)):
+                    outcome = await play(replace(round_, records=self.records()))
         except (OSError, EOFError) as error:
             await self.close()
             raise PlannerFailed(
