@@ -16,9 +16,11 @@ from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents import reporter
 from hocket.scheduler.agents.sessions import Sessions
+from hocket.scheduler.core import bars
 from hocket.scheduler.core.servers import launches
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands as c
+from hocket.scheduler.core.state.voids import Void
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_outcome import EXITS
 
@@ -96,9 +98,63 @@ def test_a_gangs_life_takes_a_few_commands_and_ends_as_with_a_report_for_each(se
             for each in site, twin:
                 each.wait(20)
         assert site.state.jobs[job].latest.outcome == twin.state.jobs[job].latest.outcome
-        assert replica.applied == [c.GangReady, *[c.GangProgressed] * 3]
+        assert replica.applied == [c.Progressed] * 4
 
     run(story)
+
+
+def small_jobs():
+    """Two on each server."""
+    site = Driver(Cluster.regular(2, WIDTH // 2))
+    jobs = [[site.submit(JobSpec(("train",), 1)) for _ in range(2)] for _ in range(WIDTH)]
+    for number, own in enumerate(jobs):
+        for slot, job in enumerate(own):
+            site.place(job, number, slots=(slot,))
+    return site, jobs
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_many_small_jobs_take_one_command_a_step_and_end_as_with_a_report_for_each(seed):
+    draws, (site, jobs) = random.Random(seed), small_jobs()
+    twin, ends = deepcopy(site), [draws.choice(EXITS) for _ in jobs]
+
+    def steps(n):
+        first, second = (TaskStatus(job, 1, ran_s=n / 9) for job in jobs[n])
+        yield status_of(n, ready=(first,))
+        yield status_of(n, first, ready=(second,))
+        yield status_of(n, replace(first, exit=ends[n]), second)
+        yield status_of(n, replace(second, exit=OK, ran_s=20.0))
+
+    async def story():
+        replica = Replica(site)
+        for step in zip(*map(steps, range(WIDTH)), strict=True):
+            await replica.hear(dict(enumerate(step)))
+            await replica.commit()
+            twin.do(*(c.Reported(number, 0, status) for number, status in enumerate(step)))
+            assert all(facts(site, job) == facts(twin, job) for job in site.state.jobs)
+            for each in site, twin:
+                each.wait(20)
+        assert replica.applied == [c.Progressed] * 4 and not any(site.busy_slots)
+
+    run(story)
+
+
+def test_after_a_void_steps_go_job_by_job_so_that_only_the_culprit_is_barred():
+    site, jobs = small_jobs()
+    ready = {n: status_of(n, ready=(TaskStatus(own[0], 1),)) for n, own in enumerate(jobs)}
+
+    async def story():
+        await (replica := Replica(site)).hear(ready)
+        [(command, _)] = replica.pending
+        bars.note(site.state, Void("a bug", (bars.source_of(site.state, command),)))
+        assert site.do(command) == bars.BARRED
+        await (replica := Replica(site)).hear(ready)
+        assert [command.job for command, _ in replica.pending] == [own[0] for own in jobs]
+        bars.note(site.state, Void("a bug", (bars.source_of(site.state, replica.pending[3][0]),)))
+        await replica.commit()
+
+    run(story)
+    assert [site.state.jobs[own[0]].latest.standby for own in jobs] == [n == 3 for n in ready]
 
 
 def test_servers_return_by_one_command_that_also_corrects_their_times():
@@ -163,7 +219,8 @@ def test_an_exit_does_not_wait_behind_servers_that_register(monkeypatch):
     async def story():
         new = {n: replace(status_of(n), incarnation="next") for n in range(1, 12)}
         await (replica := Replica(site)).hear(new | {0: status_of(0, TaskStatus(job, 1, OK))})
-        assert [command.server for command, _ in replica.pending] == [1, 2, 0]
+        first, second, last = (command for command, _ in replica.pending)
+        assert (first.server, second.server, list(last.servers)) == (1, 2, [0])
         await replica.commit()
 
     run(story)
@@ -171,7 +228,7 @@ def test_an_exit_does_not_wait_behind_servers_that_register(monkeypatch):
 
 
 def test_an_exit_that_awaits_its_turn_reaches_the_log_though_its_server_dies(monkeypatch):
-    monkeypatch.setattr(reporter, "GANG_STEPS_AT_ONCE", 0)
+    monkeypatch.setattr(reporter, "STEPS_AT_ONCE", 0)
     site, job = gang()
 
     async def story():
@@ -191,7 +248,7 @@ def test_long_exits_are_split_among_commands(monkeypatch):
 
     async def story():
         await (replica := Replica(site)).hear({n: status_of(n, told) for n in range(WIDTH)})
-        assert [len(command.reports) for command, _ in replica.pending] == [3] * 4
+        assert [len(command.steps[0].reports) for command, _ in replica.pending] == [3] * 4
         await replica.commit()
 
     run(story)

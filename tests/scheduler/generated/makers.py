@@ -140,8 +140,7 @@ class Makers:
         return {
             c.Reported: (800, self._report),
             c.Attached: (15, self._return),
-            c.GangReady: (15, lambda: (self._gang_part()[0],)),
-            c.GangProgressed: (40, self._gang_progress),
+            c.Progressed: (55, self._progress),
             c.Detached: (15, lambda: (0, one((server(),), (server(),), (0, 1, 2)))),
             c.RollCalled: (2, tuple),
             c.Unintelligible: (1, lambda: ((server(),),)),
@@ -372,21 +371,24 @@ class Makers:
         )
         return 0, Bitmap.of(numbers), self._agents(numbers), runs
 
-    def _gang_part(self):
-        job = self._one(
-            *sorted((it for it in self._state.placed() if it.latest.width > 1), key=_ID)
-        )
-        ranks = self._some_of(range(job.latest.width))
-        numbers, holder = [job.placement.servers[rank] for rank in ranks], self._one(*[0] * 9, 1)
-        agents = self._agents(numbers)
-        return c.GangPart(holder, job.id, job.attempt, Bitmap.of(ranks), agents), numbers
+    def _progress(self):
+        """A gang's steps, and now and then those of other jobs too."""
+        placed = sorted(self._state.placed(), key=_ID)
+        jobs = [self._one(*[it for it in placed if it.latest.width > 1] or placed)]
+        jobs += (self._one(*placed) for _ in range(self._one(0, 0, 1, 3)))
+        steps = tuple(map(self._steps, jobs))
+        numbers = sorted({number for each in steps for number in each.servers})
+        return self._one(*[0] * 9, 1), Bitmap.of(numbers), self._agents(numbers), steps
 
-    def _gang_progress(self):
-        part, numbers = self._gang_part()
-        launches = (it for n in numbers for it in desired(self._state, n).launches)
-        own = {it.node_rank: self._task(it) for it in launches if it.job == part.job}
-        told = (own.get(rank, TaskStatus(part.job, part.attempt, OK)) for rank in part.node_ranks)
-        return part, tuple(c.TaskReport(it, self._one(0.0, 5.0)) for it in told)
+    def _steps(self, job):
+        numbers = tuple(self._some_of(job.placement.servers))
+        if self._one(*[True] * 3, *[False] * 8):
+            return c.Steps(job.id, job.attempt, numbers)
+        launches = ((n, it) for n in numbers for it in desired(self._state, n).launches)
+        own = {number: self._task(it) for number, it in launches if it.job == job.id}
+        told = (own.get(number, TaskStatus(job.id, job.attempt, OK)) for number in numbers)
+        reports = tuple(c.TaskReport(it, self._one(0.0, 5.0)) for it in told)
+        return c.Steps(job.id, job.attempt, numbers, reports)
 
     def _tickets(self, number, told):
         """Of jobs that the backup lacks. The others' tasks have none."""

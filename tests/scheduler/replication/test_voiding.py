@@ -117,8 +117,8 @@ def _is_like(command, fatal):
     match command, fatal:
         case commands.Reported(), commands.Reported():
             return command.status.incarnation == fatal.status.incarnation
-        case commands.GangProgressed(), commands.GangProgressed():
-            return command.part == fatal.part
+        case commands.Progressed(), commands.Progressed():
+            return command.steps == fatal.steps
         case commands.Attached(), commands.Attached():
             return command.incarnations == fatal.incarnations
     return command == fatal
@@ -142,8 +142,9 @@ def test_with_a_bug_in_any_kind_of_command_other_users_jobs_go_on(kind):
         assert len(site.network.replicas) == 4, "only the leader has to read the state again"
 
 
-def _is_of_job_1(command):
-    return isinstance(command, commands.GangProgressed) and command.part.job == "1"
+def _is_of_job_1(command, is_ready):
+    steps = command.steps if isinstance(command, commands.Progressed) else ()
+    return any(each.job == "1" and is_ready != bool(each.reports) for each in steps)
 
 
 @pytest.mark.parametrize(
@@ -151,8 +152,8 @@ def _is_of_job_1(command):
     [
         lambda it: isinstance(it, commands.Reported) and it.server == 0,
         lambda it: isinstance(getattr(it, "decision", 0), Start) and it.decision.job == "1",
-        lambda it: isinstance(it, commands.GangReady) and it.part.job == "1",
-        _is_of_job_1,
+        lambda it: _is_of_job_1(it, is_ready=True),
+        lambda it: _is_of_job_1(it, is_ready=False),
         lambda it: isinstance(it, commands.Attached),
     ],
     ids=["a server's reports", "a job's starts", "its readiness", "its progress", "returns"],

@@ -20,11 +20,15 @@ from tests.scheduler.replication.test_outages import leader_of
 
 AGENT = digest_of(["boot"])
 RUNNING, ENDED = TaskStatus("1", 1, ran_s=2.0), TaskStatus("1", 1, OK, ran_s=1.5, ended_ago_s=0.5)
-PART = commands.GangPart(0, "1", 1, Bitmap.of([0]), AGENT)
 
 
 def reported(seen: TaskStatus) -> commands.Reported:
     return commands.Reported(0, 0, Status("boot", "boot", "host0", 9000, (seen,)))
+
+
+def progressed(seen: TaskStatus) -> commands.Progressed:
+    steps = commands.Steps("1", 1, (0,), (commands.TaskReport(seen),))
+    return commands.Progressed(0, Bitmap.of([0]), AGENT, (steps,))
 
 
 def append_late(site: Driver, command: commands.Command) -> None:
@@ -50,8 +54,8 @@ def append_late(site: Driver, command: commands.Command) -> None:
     [
         reported(RUNNING),
         reported(ENDED),
-        commands.GangProgressed(PART, (commands.TaskReport(RUNNING),)),
-        commands.GangProgressed(PART, (commands.TaskReport(ENDED),)),
+        progressed(RUNNING),
+        progressed(ENDED),
         commands.Attached(0, Bitmap.of([0]), AGENT, (commands.Run(0, "1", 1, 2.0),)),
     ],
 )

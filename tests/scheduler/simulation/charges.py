@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from hocket.scheduler.core.state.commands import (
     Attached,
     Fence,
-    GangProgressed,
+    Progressed,
     Reported,
     Restored,
 )
@@ -147,9 +147,7 @@ class Charges:
 
     def _note_bulk(self, state, command) -> None:
         """A server that returns says that all its started tasks still run."""
-        if not isinstance(command, GangProgressed | Attached) or any(
-            state.changes.results.values()
-        ):
+        if not isinstance(command, Progressed | Attached) or any(state.changes.results.values()):
             return
         self._counts[f"{type(command).__name__} commands"] += 1
         if isinstance(command, Attached):
@@ -158,12 +156,11 @@ class Charges:
                     if state.row_of(task).started:
                         self._life(number, task.job, task.attempt).heard_s = self._timeline.now_s
             return
-        part, job = command.part, self._jobs.get(command.part.job)
-        reports = command.reports if job and job.attempt == part.attempt else ()
-        for rank, report in zip(part.node_ranks, reports, strict=False):
-            row = job.latest.rows[rank]
-            if not row.exit and self._servers[row.server].replica == part.holder:
-                self._note_task(row.server, report.seen)
+        for steps in command.steps:
+            for number, report in zip(steps.servers, steps.reports, strict=False):
+                task = (server := self._servers[number]).task_of(steps.job)
+                if task and task.attempt == steps.attempt and server.replica == command.holder:
+                    self._note_task(number, report.seen)
 
     def _check_late_records(self, state, command) -> None:
         number = command.server

@@ -123,6 +123,9 @@ class VoidWorld(BuggyWorld):
                 return job in self._victims
             case commands.Reported(status=status):
                 return any(task.exit and task.job.endswith("7") for task in status.tasks)
+            case commands.Progressed(steps=steps):
+                told = (report.seen for each in steps for report in each.reports)
+                return any(task.exit and task.job.endswith("7") for task in told)
         return isinstance(command, commands.Cancel)
 
     def _user(self, number):

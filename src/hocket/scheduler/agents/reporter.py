@@ -18,20 +18,20 @@ from hocket.model.messages import Status
 from hocket.scheduler.agents.session import Session
 from hocket.scheduler.core import bars
 from hocket.scheduler.core.recovery.reports import with_tickets_opened
-from hocket.scheduler.core.servers.in_bulk import GangStep, Return, digest_of, only_news
+from hocket.scheduler.core.servers.in_bulk import Return, Step, digest_of, only_news
 from hocket.scheduler.core.servers.presence import consumed_by
 from hocket.scheduler.core.state.commands import (
     Attached,
     Command,
-    GangPart,
-    GangProgressed,
-    GangReady,
+    Progressed,
     Reported,
     Result,
     Run,
+    Steps,
     TaskReport,
 )
 from hocket.scheduler.core.state.sealing import Keys
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.replication.rush import Rush
@@ -41,7 +41,8 @@ PAGES_AT_ONCE = 4  # of kept ends after a restore, each of which takes the log a
 REGISTRATIONS_AT_ONCE = 128
 REPORTS_AT_ONCE = 256
 RETURNS_AT_ONCE = 2048
-GANG_STEPS_AT_ONCE = 2048
+STEPS_AT_ONCE = 1024
+STEPS_A_JOB = 8  # what a job's own record costs the log, beside its tasks' steps
 COMMAND_BYTES = 128 * 1024  # one that stands for several servers is split if it is larger
 
 
@@ -49,7 +50,8 @@ class _News(NamedTuple):
     session: Session
     status: Status
     status_s: float
-    only: Return | GangStep | None
+    only: Return | list[Step] | None
+    cost: int  # of its lane's room
 
     @property
     def age_s(self) -> float:
@@ -81,7 +83,7 @@ class Reporter:
         self._loss_of = loss_of
         self._reported = reported
         self._pages, self._registrations = _Lane(PAGES_AT_ONCE), _Lane(REGISTRATIONS_AT_ONCE)
-        self._returns, self._gang_steps = _Lane(RETURNS_AT_ONCE), _Lane(GANG_STEPS_AT_ONCE)
+        self._returns, self._steps = _Lane(RETURNS_AT_ONCE), _Lane(STEPS_AT_ONCE)
         self._others = _Lane(REPORTS_AT_ONCE)
         self._lane_of: dict[Session, _Lane] = {}  # those that wait
 
@@ -93,10 +95,10 @@ class Reporter:
         state = self._log_follower.state
         server = state.servers[session.server]
         only = only_news(state, server, session.holder, status)
-        if isinstance(only, Return) and bars.in_force(state, Attached.__name__):
+        if state.ledger.bars and _must_go_alone(state, only):
             only = None
         if only:
-            lane = self._returns if isinstance(only, Return) else self._gang_steps
+            lane = self._returns if isinstance(only, Return) else self._steps
         elif status.incarnation == server.incarnation:
             lane = self._others
         else:
@@ -104,7 +106,8 @@ class Reporter:
         if self._lane_of.get(session) is not lane:
             self.drop(session)
         self._lane_of[session] = lane
-        lane.waiting[session] = _News(session, status, session.status_s, only)
+        cost = _cost_of(state, only) if isinstance(only, list) else 1
+        lane.waiting[session] = _News(session, status, session.status_s, only, cost)
         if only:
             self._send_soon(lane)
         else:
@@ -127,14 +130,16 @@ class Reporter:
     def _send(self, lane: _Lane) -> None:
         lane.is_scheduled = False
         alike = defaultdict[object, list[_News]](list)
-        for _ in range(0 if self._log_follower.failure else min(lane.room, len(lane.waiting))):
+        by_job = bool(bars.in_force(self._log_follower.state, Progressed.__name__))
+        room = 0 if self._log_follower.failure else lane.room
+        while room > 0 and lane.waiting:
             session, news = lane.waiting.popitem(last=False)
             del self._lane_of[session]
-            match news.only:
-                case GangStep(task, seen):
-                    alike[session.holder, task.job, task.attempt, seen is None].append(news)
-                case only:
-                    alike[session.holder if only else session].append(news)
+            room -= news.cost
+            if by_job and isinstance(news.only, list):
+                alike[session.holder, news.only[0].task.job].append(news)
+            else:
+                alike[session.holder if news.only else session].append(news)
         for group in alike.values():
             for some, command in self._commands(group):
                 self._propose(lane, some, command)
@@ -143,7 +148,7 @@ class Reporter:
         if (only := group[0].only) is None:
             yield group, self._own_report(group[0])
             return
-        command = _attached(group) if isinstance(only, Return) else self._gang_report(group)
+        command = _attached(group) if isinstance(only, Return) else self._progressed(group)
         if group[1:] and len(msgpack.encode(command)) > COMMAND_BYTES:
             yield from self._commands(group[: len(group) // 2])
             yield from self._commands(group[len(group) // 2 :])
@@ -158,27 +163,26 @@ class Reporter:
         is_new = status.incarnation != self._log_follower.state.servers[session.server].incarnation
         return with_tickets_opened(command, self._keys) if is_new else command
 
-    def _gang_report(self, group: list[_News]) -> GangReady | GangProgressed:
-        steps = [(news.only, news) for news in group if isinstance(news.only, GangStep)]
-        steps.sort(key=lambda each: each[0].task.node_rank)
-        task, ranks = steps[0][0].task, Bitmap.of([step.task.node_rank for step, _ in steps])
-        agents = digest_of(news.status.incarnation for _, news in steps)
-        part = GangPart(group[0].session.holder, task.job, task.attempt, ranks, agents)
-        reports = tuple(
-            TaskReport(step.seen, news.age_s, consumed_by(news.status, step.seen))
-            for step, news in steps
-            if step.seen
-        )
-        if not reports:
-            return GangReady(part)
-        has_exits = any(report.seen.exit for report in reports)
-        return GangProgressed(part, reports, self._loss_of(task.job) if has_exits else 0.0)
+    def _progressed(self, group: list[_News]) -> Progressed:
+        told = defaultdict[tuple[bool, str, int], dict[int, TaskReport | None]](dict)
+        for news in (group := sorted(group, key=lambda news: news.session.server)):
+            assert isinstance(news.only, list)
+            status, age_s = news.status, news.age_s
+            for task, seen in news.only:
+                report = TaskReport(seen, age_s, consumed_by(status, seen)) if seen else None
+                told[seen is None, task.job, task.attempt][news.session.server] = report
+        steps = []
+        for (_, job, attempt), by_server in sorted(told.items(), key=lambda it: it[0][0]):
+            reports = tuple(filter(None, by_server.values()))
+            loss = self._loss_of(job) if any(report.seen.exit for report in reports) else 0.0
+            steps.append(Steps(job, attempt, tuple(by_server), reports, loss))
+        return Progressed(*_senders(group), tuple(steps))
 
     def _propose(self, lane: _Lane, group: Sequence[_News], command: Command) -> None:
-        in_bulk = lane in (self._returns, self._gang_steps)
+        in_bulk, cost = lane in (self._returns, self._steps), sum(news.cost for news in group)
 
         def over(outcome: asyncio.Future[Result]) -> None:
-            lane.room += len(group)
+            lane.room += cost
             refusal = result.code if isinstance(result := outcome.result(), Problem) else None
             may_go_at_once = refusal in (
                 None,
@@ -191,11 +195,28 @@ class Reporter:
             # With the room of the entry's other commands too, or groups could only shrink.
             (self._send_soon if in_bulk else self._send)(lane)
 
-        lane.room -= len(group)
+        lane.room -= cost
         for news in group:
             news.session.reporting = news.session.has_reported = True
         limit_s = REPORT_AGAIN_IN_A_RUSH_S if in_bulk and self._rush.is_on else REPORT_AGAIN_S
         self._proposals.propose(command, limit_s).add_done_callback(over)
+
+
+def _must_go_alone(state: State, only: Return | list[Step] | None) -> bool:
+    """After a command for many has been voided, so that the next void shows who is to blame."""
+    if isinstance(only, Return):
+        return bool(bars.in_force(state, Attached.__name__))
+    return bool(only and only[1:] and bars.in_force(state, Progressed.__name__))
+
+
+def _cost_of(state: State, steps: list[Step]) -> int:
+    return sum(1 + STEPS_A_JOB // state.jobs[task.job].latest.width for task, _ in steps)
+
+
+def _senders(group: list[_News]) -> tuple[int, Bitmap, bytes]:
+    """The group is in the order of its servers."""
+    servers = Bitmap.of([news.session.server for news in group])
+    return group[0].session.holder, servers, digest_of(news.status.incarnation for news in group)
 
 
 def _attached(group: list[_News]) -> Attached:
@@ -207,6 +228,4 @@ def _attached(group: list[_News]) -> Attached:
         for it in news.only.longer
         if it.ran_s is not None
     )
-    servers = Bitmap.of([news.session.server for news in group])
-    agents = digest_of(news.status.incarnation for news in group)
-    return Attached(group[0].session.holder, servers, agents, runs)
+    return Attached(*_senders(group), runs)

@@ -37,10 +37,12 @@ def source_of(state: State, command: Command) -> Source:
     if isinstance(command, commands.Once):
         by, command = command.by, command.command
     kind = _kind_of(command)
-    about = getattr(command, "decision", None) or getattr(command, "part", command)
+    about = getattr(command, "decision", command)
     if isinstance(command, commands.Submit):
         return Source(kind, command.user, _request((command.user, command.key)))
     if isinstance(command, commands.Attached):  # the agents then report one by one
+        return Source(kind, "", "")
+    if isinstance(command, commands.Progressed) and not command.job:  # and then job by job
         return Source(kind, "", "")
     if name := getattr(about, "job", None):
         owner = job.user if (job := state.jobs.get(name)) else ""

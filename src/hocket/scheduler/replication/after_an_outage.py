@@ -66,13 +66,13 @@ class AfterAnOutage:
                 case commands.Reported() as report:
                     doubted[report.replica].add(report.server)
                     report = replace(report, status=replace(report.status, ready=()))
-                    unready = Raw(msgpack.encode(replace(proposal, command=report)))
-                    first.append(Waiting(unready, waiting.since_s))
+                    first.append(_revised(waiting, proposal, report))
                 case commands.Attached(holder, servers):
                     doubted[holder].update(servers)
                     first.append(waiting)
-                case commands.GangProgressed():
-                    first.append(waiting)
+                case commands.Progressed() as progress:
+                    steps = tuple(each for each in progress.steps if each.reports)
+                    first.append(_revised(waiting, proposal, replace(progress, steps=steps)))
                 case commands.RollCalled():
                     pass
                 case _:
@@ -92,6 +92,10 @@ class AfterAnOutage:
         absent = {n: state.attached[n].difference(vouched.get(n, ())) for n in _relays_in(state)}
         self.first += map(Waiting.from_now, (*_marks(absent, after), _ROLL_CALLED))
         return False
+
+
+def _revised(waiting: Waiting, proposal: Proposal, command: commands.Command) -> Waiting:
+    return Waiting(Raw(msgpack.encode(replace(proposal, command=command))), waiting.since_s)
 
 
 def _relays_in(state: State) -> list[int]:

@@ -24,7 +24,7 @@ from hocket.scheduler.core.state.commands import (
     Attached,
     Command,
     Entry,
-    GangProgressed,
+    Progressed,
     Proposal,
     Reported,
 )
@@ -63,9 +63,8 @@ def aged(proposal: Proposal) -> Command:
     match command := proposal.command:
         case Reported():
             return replace(command, status=command.status.held_for(waited_s))
-        case GangProgressed():
-            reports = (replace(it, held_s=it.held_s + waited_s) for it in command.reports)
-            return replace(command, reports=tuple(reports))
+        case Progressed():
+            return replace(command, held_s=command.held_s + waited_s)
         case Attached():
             runs = (replace(it, ran_s=it.ran_s + waited_s) for it in command.runs)
             return replace(command, runs=tuple(runs))

@@ -1,7 +1,7 @@
 """Commands that stand for the reports of many servers at once.
 
-Most statuses have just one piece of news: that their agent is heard again, or that their task of a
-gang is ready, has begun or has ended. A replica gathers those, and one command then does for all of
+Most statuses have just one kind of news: that their agent is heard again, or that some of its tasks
+are ready, have begun or have ended. A replica gathers those, and one command then does for all of
 them what a `Reported` would do for each, at a small part of the cost.
 
 Such a command names its servers by a bitmap, and their agents by one digest of their incarnations.
@@ -11,19 +11,13 @@ word of a dead agent counts. Whatever news a command leaves out stays news, and 
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from hocket.model.messages import Status, TaskStatus
 from hocket.scheduler.core.attempts import measuring, standby
 from hocket.scheduler.core.servers import presence
-from hocket.scheduler.core.state.commands import (
-    Attached,
-    GangPart,
-    GangProgressed,
-    GangReady,
-    Refused,
-)
+from hocket.scheduler.core.state.commands import Attached, Progressed, Refused, Steps
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Times
@@ -35,28 +29,28 @@ class Return(NamedTuple):
     longer: list[TaskStatus]
 
 
-class GangStep(NamedTuple):
+class Step(NamedTuple):
     task: Task
     seen: TaskStatus | None  # none: it is ready
 
 
 def only_news(
     state: State, server: Server, holder: int, status: Status
-) -> Return | GangStep | None:
+) -> Return | list[Step] | None:
     """Of a status that has news. None if it needs a report of its own."""
     told = status.incarnation, status.problem, status.sick, status.check, status.incomplete
     known = server.incarnation, server.problem, server.sick, server.check, False
     if told != known or server.incomplete or server.orphans or server.spared:
         return None
     listed = [(task, seen) for task, seen in presence.pair(server, status) if seen]
-    steps = [GangStep(*each) for each in listed if presence.has_progressed(state, *each)]
-    steps += (GangStep(task, None) for task in standby.changed_readiness(state, server, status))
+    steps = [Step(*each) for each in listed if presence.has_progressed(state, *each)]
+    for task in standby.changed_readiness(state, server, status):
+        if state.row_of(task).phase == "ready":
+            return None
+        steps.append(Step(task, None))
     if not steps:
         return Return([it for task, it in listed if measuring.has_news(state, task, it, status)])
-    task, seen = steps[0]
-    if steps[1:] or server.replica != holder or state.jobs[task.job].latest.width == 1:
-        return None
-    return steps[0] if seen or state.row_of(task).phase != "ready" else None
+    return steps if server.replica == holder else None
 
 
 def digest_of(incarnations: Iterable[str]) -> bytes:
@@ -83,32 +77,35 @@ def attach(state: State, command: Attached) -> None:
         measuring.put(state, found)
 
 
-def _tasks_of(state: State, part: GangPart) -> Iterator[Task | None]:
+def note_progress(state: State, command: Progressed) -> None:
+    _check_agents(state, list(command.servers), command.incarnations)
+    for steps in command.steps:
+        job = state.jobs.get(steps.job)
+        if job and job.is_placed and job.attempt == steps.attempt:
+            if steps.reports:
+                _note_reports(state, command, steps)
+            elif job.latest.standby and (
+                ready := list(filter(None, _tasks(state, command, steps)))
+            ):
+                standby.put_phase(state, job, [task.node_rank for task in ready], "ready")
+
+
+def _tasks(state: State, command: Progressed, steps: Steps) -> list[Task | None]:
     """None for one that is gone, or whose server is no longer heard at that holder."""
-    job = state.jobs.get(part.job)
-    if not (job and job.is_placed and job.attempt == part.attempt):
-        return iter(())
-    numbers = [job.placement.servers[node_rank] for node_rank in part.node_ranks]
-    _check_agents(state, numbers, part.incarnations)
-    servers = map(state.servers.__getitem__, numbers)
-    return (it.task_of(job.id) if it.replica == part.holder else None for it in servers)
+    servers = map(state.servers.__getitem__, steps.servers)
+    return [it.task_of(steps.job) if it.replica == command.holder else None for it in servers]
 
 
-def note_ready(state: State, command: GangReady) -> None:
-    ranks = [task.node_rank for task in _tasks_of(state, command.part) if task]
-    if ranks and (job := state.jobs[command.part.job]).latest.standby:
-        standby.put_phase(state, job, ranks, "ready")
-
-
-def note_progress(state: State, command: GangProgressed) -> None:
-    paired = zip(_tasks_of(state, command.part), command.reports, strict=False)
-    reports = [(task, it, state.row_of(task).server) for task, it in paired if task]
+def _note_reports(state: State, command: Progressed, steps: Steps) -> None:
+    paired = zip(_tasks(state, command, steps), steps.reports, steps.servers, strict=False)
+    reports = [(task, it, number) for task, it, number in paired if task]
     state.changes.servers.update(number for *_, number in reports)
+    held_s, servers = command.held_s, state.servers
     times = [
-        (task, measuring.reported(state, task, it.seen, it.held_s, state.servers[number]))
+        (task, measuring.reported(state, task, it.seen, it.held_s + held_s, servers[number]))
         for task, it, number in reports
     ]
     measuring.put(state, times)
     consumed = [it.consumed for _, it, _ in reports if it.consumed and it.seen.exit]
     seen = [(task, it.seen) for task, it, _ in reports]
-    presence.note_progress(state, seen, command.loss, consumed)
+    presence.note_progress(state, seen, steps.loss, consumed)

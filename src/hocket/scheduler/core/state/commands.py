@@ -344,32 +344,36 @@ class Attached(_Command, frozen=True):
     runs: tuple[Run, ...] = ()
 
 
-class GangPart(Struct, frozen=True, array_like=True):
-    """Some tasks of an attempt, whose agents are at one holder."""
-
-    holder: int
-    job: str
-    attempt: int
-    node_ranks: Bitmap
-    incarnations: bytes  # a digest
-
-
-class GangReady(_Command, frozen=True):
-    """These tasks on standby could be started."""
-
-    part: GangPart
-
-
 class TaskReport(Struct, frozen=True, array_like=True, gc=False):
     seen: TaskStatus
     held_s: float = 0.0  # as `Status.age_s`
     consumed: Consumed | None = None
 
 
-class GangProgressed(_Command, frozen=True):
-    part: GangPart
-    reports: tuple[TaskReport, ...]  # one for each of those tasks
+class Steps(Struct, frozen=True, array_like=True, gc=False):
+    """What an attempt's tasks on these servers have done."""
+
+    job: str
+    attempt: int
+    servers: tuple[int, ...]
+    reports: tuple[TaskReport, ...] = ()  # one for each; none: they are ready to be started
     loss: float = 0.0  # as in `Reported`
+
+
+class Progressed(_Command, frozen=True):
+    """These servers' agents have news only of their tasks. See `in_bulk`."""
+
+    holder: int
+    servers: Bitmap
+    incarnations: bytes  # a digest
+    steps: tuple[Steps, ...]
+    held_s: float = 0.0  # adds to that of each report
+
+    @property
+    def job(self) -> str:
+        """Empty if it is about several."""
+        names = {each.job for each in self.steps}
+        return names.pop() if len(names) == 1 else ""
 
 
 class Detached(_Command, frozen=True):
@@ -607,8 +611,7 @@ Command = (
     | PartialRelease
     | Reported
     | Attached
-    | GangReady
-    | GangProgressed
+    | Progressed
     | Detached
     | RollCalled
     | Unintelligible
