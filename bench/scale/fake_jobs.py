@@ -183,8 +183,8 @@ class FakeRunner:
             case PrepareStop(name, stop):
                 asyncio.get_running_loop().call_soon(self._tell, TaskAnswered(name, stop))
             case StopTask(name, save=save) if task := self.tasks.get(name):
-                end = _SAVED if save else Exit("exited", TERMINATED)
-                asyncio.get_running_loop().call_later(task.leaves_s, self._end, name, end)
+                code = 0 if save else TERMINATED
+                asyncio.get_running_loop().call_later(task.leaves_s, self._end, name, code, save)
 
     def measure(self, name: TaskId) -> Measurement | None:
         if not (task := self.tasks.get(name)):
@@ -215,17 +215,16 @@ class FakeRunner:
         self._record_plan(launch)
         loop.call_soon(self._tell, TaskStarted(name))
         if task.truth.lasts_s is not None:
-            loop.call_later(task.truth.lasts_s, self._end, name, Exit("exited", 0))
+            loop.call_later(task.truth.lasts_s, self._end, name, 0)
 
     def _record_plan(self, launch: Launch) -> None:
         plan = launch.job, launch.attempt, launch.version, launch.plan
         self._recorder.write(Planned(time.time(), self._server, *plan))
 
-    def _end(self, name: TaskId, end: Exit) -> None:
+    def _end(self, name: TaskId, code: int, has_saved: bool = False) -> None:
         if self.tasks.pop(name, None):
-            code = end.code or 0
             self._recorder.write(Ended(time.time(), self._server, name.job, name.attempt, code))
-            self._tell(TaskGone(name, end))
+            self._tell(TaskGone(name, _SAVED if has_saved else Exit("exited", code)))
 
 
 class FakeMeter:
