@@ -10,7 +10,9 @@ Polling `is_completed` was rejected by reasoning: to date an end to a millisecon
 
 **Cost.** A collective that overtakes an earlier one of its group is dated by that one's end. A tapped process exits up to 0.1 s later if a collective is still under way.
 
-**Still open.** On a busy machine the test still hung in a few runs of a hundred, and in none of 76 without the tap. The main thread is in the group's destructor, and a thread with no Python frame waits for the GIL. Probably gloo's thread is the last owner of a finished collective, and must free its tensors.
-A pause before the last collective did not help: 18 of 199 runs hung. With that pause, and the last collective kept in a global, none of 115 did. The test now has both, so it **avoids this race**. It still fails on f0e1db66. To try next: let the waiter keep the last few collectives until it is idle, so that a Python thread frees them.
+**A hang that looked like it is PyTorch's own.** On a busy machine the test still hung in a few runs of a hundred, and in none of 76 without the tap, so the tap was blamed.
+That control was too weak. Two ranks on one core, which make and free a group in a loop, hang within a dozen rounds with the tap and without it, under PyTorch 2.13.
+With no part of Hocket loaded, gdb showed the main thread in `~ProcessGroupGloo`, and gloo's thread waiting for the GIL in `~AsyncWork`, to free a tensor.
+Whether the tap makes it likelier was not measured. The test keeps clear of it with a pause, and keeps its last collective in a global. It still fails on f0e1db66.
 
 **Test.** `test_a_rank_may_end_with_a_collective_that_it_never_awaited` in `tests/gate/test_gloo_tap.py`.

@@ -125,7 +125,7 @@ def test_a_destroyed_group_is_gone_so_that_the_next_training_can_meet(tmp_path):
 def test_a_rank_may_end_with_a_collective_that_it_never_awaited(tmp_path, ending):
     script = f"""
         def main():
-            global work  # or gloo's thread may free it, which can still hang; see the known issues
+            global work  # or gloo's thread may free it, and PyTorch hangs even with no tap
             distributed.init_process_group("gloo")
             model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
             model(torch.ones(2)).sum().backward()
