@@ -22,7 +22,9 @@ def validate(state: State) -> None:
     for number, server in enumerate(state.servers):
         slots = [slot for task in server.tasks for slot in task.slots or [task.seat]]
         assert len(slots) == len(set(slots)), "P3: a slot is given to two jobs"
-        for task in server.tasks:
+        assert (number in state.ledger.departures) == bool(server.departed)
+        assert all(state.jobs[it.task.job].state == "stopping" for it in server.departed)
+        for task in server.unbooked:
             job = state.jobs[task.job]
             assert (job.attempt, job.placement.servers[task.node_rank]) == (task.attempt, number)
             tasks_of[job.id] += 1
@@ -107,12 +109,14 @@ def _validate_loans(state: State, held: Counter[tuple[str, bool]]) -> None:
     for job in (job for job in state.jobs.values() if job.claim):
         assert job.state == "queued" and not job.spec.borrow
         held[job.spec.tenant, False] += job.claim.accelerators
+        untold = set(job.claim.placement.servers[::-1][: job.claim.untold])
         for place in product(job.claim.placement.servers, job.claim.placement.slots):
             assert claimed.setdefault(place, job.id) == job.id, "two jobs claim a slot"
             for task in state.servers[place[0]].tasks:
                 other = state.jobs[task.job]
-                is_leaving = other.spec.borrow and other.state == "stopping"
+                is_leaving = other.spec.borrow and (other.state == "stopping" or place[0] in untold)
                 assert is_leaving or other.restored or place[1] not in task.slots
+    assert state.evicting == {it.id for it in state.jobs.values() if it.claim and it.claim.untold}
     indexed = {(number, job) for number, jobs in state.claims_on.items() for job in jobs}
     assert indexed == {(number, job) for (number, _), job in claimed.items()}
     for is_loan, counts in (False, state.held_by), (True, state.borrowed_by):

@@ -17,6 +17,7 @@ from hocket.model.bitmaps import Bitmap
 from hocket.model.messages import Status
 from hocket.scheduler.agents.session import Session
 from hocket.scheduler.core import bars
+from hocket.scheduler.core.attempts import departures
 from hocket.scheduler.core.recovery.reports import with_tickets_opened
 from hocket.scheduler.core.servers.in_bulk import Return, Step, digest_of, only_news
 from hocket.scheduler.core.servers.presence import consumed_by
@@ -210,7 +211,12 @@ def _must_go_alone(state: State, only: Return | list[Step] | None) -> bool:
 
 
 def _cost_of(state: State, steps: list[Step]) -> int:
-    return sum(1 + STEPS_A_JOB // state.jobs[task.job].latest.width for task, _ in steps)
+    cost = len(steps)
+    for task, seen in steps:
+        job = state.jobs[task.job]
+        is_cheap = seen and seen.exit and departures.can_wait(job)
+        cost += 1 if is_cheap and job.latest.width == 1 else STEPS_A_JOB // job.latest.width
+    return cost
 
 
 def _senders(group: list[_News]) -> tuple[int, Bitmap, bytes]:

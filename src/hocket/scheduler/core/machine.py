@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
-from hocket.scheduler.core import bars
+from hocket.scheduler.core import backlog, bars
 from hocket.scheduler.core.attempts import (
     backoff,
     bad_links,
@@ -217,7 +217,8 @@ def apply(state: State, entry: Entry) -> Changes:
         if ledger.agenda or changes.claimed or changes.parts:
             _follow_up(state)
     changes.suspects = entry.proposals
-    if resources.note_growth(state):
+    backlog.work(state)
+    if resources.note_growth(state) or ledger.agenda or changes.claimed or changes.parts:
         _follow_up(state)
     ledger.recovery.quotas_in_doubt = (
         state.quotas_in_doubt

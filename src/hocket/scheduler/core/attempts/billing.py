@@ -80,7 +80,7 @@ def note_estimate(state: State, job: Job, began_s: float, was_s: float, is_s: fl
 def note_presence(state: State, old: Server, new: Server) -> None:
     """A server falls silent or is heard again, and that decides how long its tasks count."""
     now_s = state.ledger.uptime_s
-    for task in old.tasks:
+    for task in old.unbooked:
         if times := (job := state.jobs[task.job]).latest.rows[task.node_rank].times:
             runs_s = run_s(now_s, job, times, old), run_s(now_s, job, times, new)
             note_estimate(state, job, times.began_s, *runs_s)

@@ -1,10 +1,11 @@
 """Loans: how a job that does not borrow, an *owner*, gets its slots back from those that do.
 
-The planner places an owner as if there were no borrowers. Those on its slots are evicted in the
-same entry, and the owner *claims* the slots. It stays queued, but counts against its quota, and no
-other job is placed there. The `validator` starts it in the entry in which the last of those tasks
-is proven gone. So no slot is ever given to two tasks, and neither a planner nor a leader has to
-outlive the eviction.
+The planner places an owner as if there were no borrowers. Once its whole start has been checked,
+the owner *claims* the slots, and the borrowers on them are evicted: in the same entry, or from the
+`backlog` if they are many. It stays queued, but counts against its quota, and no other job is
+placed there. The `validator` starts it in the entry in which the last of those tasks is proven
+gone. So no slot is ever given to two tasks, and neither a planner nor a leader has to outlive the
+eviction.
 
 A claim is given up if one of its servers fails, or a borrower's task outlasts its kill. The owner
 then waits like any other job, and the planner places it anew.
@@ -29,6 +30,7 @@ OVERDUE_S = 90.0  # after a borrower's grace; a health check may hold its slots 
 FIRST_PAUSE_S = 60.0  # before a job that has crashed twice may evict; then fourfold with each crash
 LONGEST_PAUSE_S = 3600.0
 LOOK_AGAIN_S = 15.0  # meanwhile, for slots that are idle
+EVICTIONS_AN_ENTRY = 400  # tasks: so many for an entry's decisions, and as many for older claims
 
 
 def in_the_way(state: State, placement: Placement) -> list[Job]:
@@ -37,6 +39,12 @@ def in_the_way(state: State, placement: Placement) -> list[Job]:
     there = (task for number in placement.servers for task in state.servers[number].tasks)
     names = dict.fromkeys(task.job for task in there if not slots.isdisjoint(task.slots))
     return [state.jobs[name] for name in names]
+
+
+def is_in_the_way(state: State, placement: Placement) -> bool:
+    slots = set(placement.slots)
+    there = (task for number in placement.servers for task in state.servers[number].tasks)
+    return any(not slots.isdisjoint(task.slots) for task in there)
 
 
 def claimant(state: State, number: int, slots: set[int]) -> str | None:
@@ -53,6 +61,54 @@ def evict(state: State, jobs: Iterable[Job], cause: Cause, reason: str) -> None:
             tasks.withdraw(state, job, reason)
         else:
             vacating.vacate(state, job, cause, reason)
+
+
+def tell_borrowers(
+    state: State, owner: str, placement: Placement, untold: int, spent: int = 0
+) -> int:
+    """Evicts them from its last `untold` servers, and returns how many of those are left.
+
+    `spent` is how many of the entry's evictions do not count against the bound.
+    """
+    changes, reason = state.changes, f"job {owner} needs the accelerators it borrowed"
+    while untold and changes.evictions < spent + EVICTIONS_AN_ENTRY:
+        there = in_the_way(state, Placement((placement.servers[-untold],), placement.slots))
+        changes.evictions += sum(job.latest.width for job in there if job.state != "stopping")
+        evict(state, (job for job in there if job.spec.borrow), "owner", reason)
+        untold -= 1
+    return untold
+
+
+def go_on_evicting(state: State) -> None:
+    """Small claims go first, so that none waits for a wide one."""
+    spent = state.changes.evictions
+    claims = [(claim, name) for name in state.evicting if (claim := state.jobs[name].claim)]
+    for claim, name in sorted(claims, key=lambda each: (each[0].untold, each[1])):
+        untold = tell_borrowers(state, name, claim.placement, claim.untold, spent)
+        state.changes.side_effects += claim.untold - untold
+        if untold == claim.untold:
+            return
+        job = state.put_job(state.jobs[name].with_claim(claim := replace(claim, untold=untold)))
+        if not untold:
+            _await_the_grace(state, job, claim)
+
+
+def _await_the_grace(state: State, job: Job, claimed: Claim) -> None:
+    """The last borrower has been told, later than the claim had reckoned."""
+    leaving = in_the_way(state, claimed.placement)
+    if staying := [each.id for each in leaving if each.state != "stopping"]:
+        give_up(state, job, f"job {staying[0]} has begun there")
+    else:
+        wait_or_give_up(state, job, replace(claimed, ready_s=_gone_s(state, leaving)))
+
+
+def _gone_s(state: State, leaving: list[Job]) -> float:
+    """When the last grace ends. That of a job which has yet to be told begins now."""
+    now_s = gone_s = state.ledger.uptime_s
+    for job in leaving:
+        told_s = job.latest.stopped_uptime_s if job.state == "stopping" else now_s
+        gone_s = max(gone_s, told_s + job.leaving_s)
+    return gone_s
 
 
 def pausing(state: State, own: list[Job]) -> Job | None:
@@ -83,26 +139,29 @@ def put_off(state: State, job: Job, until_s: float) -> None:
     state.put_job(replace(job, standing=None), event)
 
 
-def claim(state: State, job: Job, start: Start, untimed: bool, where: str) -> None:
-    """Its borrowers must have been told to leave."""
-    leaving = in_the_way(state, start.placement)
-    gone_s = (each.latest.stopped_uptime_s + each.leaving_s for each in leaving)
-    ready_s = max(state.ledger.uptime_s, *gone_s)
-    claimed = Claim(
-        start.placement, start.plan, start.profile, untimed, ready_s, ready_s + OVERDUE_S
-    )
+def claim(state: State, job: Job, start: Start, untimed: bool, where: str) -> bool:
+    """Begins to evict the borrowers in its way. False if none is left, so that it can start."""
+    if not is_in_the_way(state, placement := start.placement):
+        return False
+    untold = tell_borrowers(state, job.id, placement, len(placement.servers))
+    if not (leaving := in_the_way(state, placement)):  # none of them had begun
+        return False
+    ready_s = _gone_s(state, leaving)
+    times_s = ready_s, ready_s + OVERDUE_S
+    claimed = Claim(placement, start.plan, start.profile, untimed, *times_s, untold=untold)
     names = words.listing([each.id for each in leaving], 4)
     event = f"takes {where} back from {'job' if len(leaving) == 1 else 'jobs'} {names}"
     state.put_job(replace(job.with_backoff(room_until_s=0.0, claim=claimed), room=()), event)
     if job.is_element:  # the next may now enter the queue
         state.follow_up(elements.array_of(state, job))
+    return True
 
 
 def touched(state: State) -> Iterator[tuple[str, bool]]:
     """The jobs whose claimed servers have changed, each with whether one of those is unusable."""
     while numbers := state.changes.claimed:
         state.changes.claimed, has_failed = [], defaultdict[str, bool](bool)
-        for number in numbers:
+        for number in dict.fromkeys(numbers):
             for name in sorted(state.claims_on.get(number, ())):
                 has_failed[name] |= not state.servers[number].usable
                 _give_up_if_one_stays(state, state.jobs[name], number)
@@ -112,6 +171,8 @@ def touched(state: State) -> Iterator[tuple[str, bool]]:
 def _give_up_if_one_stays(state: State, job: Job, number: int) -> None:
     """A borrower that was being withdrawn got no order to leave, and may have begun after all."""
     assert job.claim
+    if job.claim.untold or not state.servers[number].tasks:
+        return
     there = in_the_way(state, Placement((number,), job.claim.placement.slots))
     if any(each.state != "stopping" for each in there):
         give_up(state, job, f"a borrower has begun on {state.server_name(number)}")
@@ -120,13 +181,16 @@ def _give_up_if_one_stays(state: State, job: Job, number: int) -> None:
 def with_emptied_counted(state: State, claimed: Claim) -> Claim:
     """It goes on from the last count, so that a wide job's many exits cost little each."""
     emptied, servers, slots = claimed.emptied, claimed.placement.servers, claimed.placement.slots
-    while emptied < len(servers) and not in_the_way(state, Placement((servers[emptied],), slots)):
+    while emptied < len(servers):
+        if is_in_the_way(state, Placement((servers[emptied],), slots)):
+            break
         emptied += 1
     return replace(claimed, emptied=emptied) if emptied > claimed.emptied else claimed
 
 
 def wait_or_give_up(state: State, job: Job, claimed: Claim) -> None:
-    now_s, until_s = state.ledger.uptime_s, claimed.ready_s + OVERDUE_S
+    now_s = state.ledger.uptime_s
+    until_s = (now_s if claimed.untold else claimed.ready_s) + OVERDUE_S
     for number in claimed.placement.servers:
         if not (server := state.servers[number]).usable:
             until_s = min(until_s, (server.silent_since_s + SILENCE_S) * (number in state.silent))

@@ -70,19 +70,30 @@ def all_gone(
         return measuring.unmeasured_end(state, task, end, state.servers[state.row_of(task).server])
 
     measuring.put(state, ((task, times(task, end)) for task, end in ends))
-    job, rows = state.jobs[ends[0][0].job], {}
+    numbers, freed = state.jobs[ends[0][0].job].placement.servers, []
     for task, end in ends:
-        server = state.servers[(row := job.latest.rows[task.node_rank]).server]
-        others = tuple(other for other in server.tasks if other.job != task.job)
-        state.put_server(row.server, replace(server, tasks=others))
-        is_unhealthy = row.unhealthy or end.unhealthy or server.check == "failed"
+        server = state.servers[number := numbers[task.node_rank]]
+        others = tuple([other for other in server.tasks if other.job != task.job])
+        state.put_server(number, replace(server, tasks=others))
+        freed.append((task, end, server.check == "failed"))
+    note_ends(state, freed, loss, consumed)
+
+
+def note_ends(
+    state: State, ends: Sequence[tuple[Task, Exit, bool]], loss: float, consumed: Sequence[Consumed]
+) -> None:
+    """Of tasks that have left their servers, each with whether its health check had failed."""
+    job, rows = state.jobs[ends[0][0].job], {}
+    for task, end, has_failed in ends:
+        row = job.latest.rows[task.node_rank]
+        is_unhealthy = row.unhealthy or end.unhealthy or has_failed
         rows[task.node_rank] = replace(
             row, phase="gone", exit=end, gone_s=state.ledger.uptime_s, unhealthy=is_unhealthy
         )
     job = job.with_attempt(rows=job.latest.rows.put(rows), loss=loss or job.latest.loss)
     if consumed:
         job = job.with_totals(consumed=sum(consumed, job.totals.consumed or Consumed()))
-    for task, end in ends:
+    for task, end, _ in ends:
         job = _note_unsafe_end(state, _note_traps(state, job, task, end), task, end)
         job = _note_lost_output(state, _go_on_without(state, job, task, end), task, end)
     job = judge(state, job, *rows)

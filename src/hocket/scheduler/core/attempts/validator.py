@@ -231,15 +231,8 @@ def _may_start(state: State, job: Job, start: Start) -> bool:
 
 
 def _start(state: State, job: Job, start: Start, untimed: bool) -> None:
-    placement = start.placement
-    if not (borrowers := loans.in_the_way(state, placement)):
+    if not loans.claim(state, job, start, untimed, names(state, start.placement)):
         _place(state, job, start, untimed)
-    else:
-        loans.evict(state, borrowers, "owner", f"job {job.id} needs the accelerators it borrowed")
-        if loans.in_the_way(state, placement):
-            loans.claim(state, job, start, untimed, names(state, placement))
-        else:  # none of them had begun
-            _place(state, job, start, untimed)
 
 
 def _place(state: State, job: Job, start: Start, untimed: bool) -> None:

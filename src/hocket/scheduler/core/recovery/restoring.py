@@ -17,7 +17,7 @@ it has begun.
 from msgspec.structs import replace
 
 from hocket.model.arrays import id_order
-from hocket.scheduler.core.attempts import billing
+from hocket.scheduler.core.attempts import billing, departures
 from hocket.scheduler.core.attempts.holds import hold
 from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.scheduler.core.jobs.arrays import hold_for_restore
@@ -34,6 +34,7 @@ FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken fo
 
 
 def begin_again(state: State, command: Restored) -> None:
+    departures.book(state, list(state.ledger.departures))
     replaced_machines.doubt(state)
     note_fork(state)
     audit.add(state, "", "", "The store was restored. The changes since its backup are forgotten.")

@@ -15,7 +15,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from hocket.model.messages import Status, TaskStatus
-from hocket.scheduler.core.attempts import measuring, standby
+from hocket.scheduler.core.attempts import departures, measuring, standby
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state.commands import Attached, Progressed, Refused, Steps
 from hocket.scheduler.core.state.server import Server, Task
@@ -99,6 +99,7 @@ def _tasks(state: State, command: Progressed, steps: Steps) -> list[Task | None]
 def _note_reports(state: State, command: Progressed, steps: Steps) -> None:
     paired = zip(_tasks(state, command, steps), steps.reports, steps.servers, strict=False)
     reports = [(task, it, number) for task, it, number in paired if task]
+    reports = departures.take(state, reports, command.held_s, steps.loss)
     state.changes.servers.update(number for *_, number in reports)
     held_s, servers = command.held_s, state.servers
     times = [

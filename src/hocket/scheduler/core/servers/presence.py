@@ -334,7 +334,7 @@ def _orphans(server: Server, status: Status) -> set[str]:
     Ended ones count too, or job 1 of an earlier site could be taken for this site's job 1.
     """
     listed = {(task.job, task.attempt) for task in status.tasks}
-    return {job for job, _ in listed - {(task.job, task.attempt) for task in server.tasks}}
+    return {job for job, _ in listed - {(task.job, task.attempt) for task in server.unbooked}}
 
 
 def detach(state: State, command: Detached) -> None:

@@ -41,6 +41,7 @@ class Claim(Struct, frozen=True, omit_defaults=True, gc=False):
     ready_s: float  # when the last borrower's grace ends
     until_s: float  # when it is given up, unless something changes
     emptied: int = 0  # so many of its first servers are known to be rid of borrowers
+    untold: int = 0  # on so many of its last servers, they have yet to be told to leave
 
     @property
     def accelerators(self) -> int:

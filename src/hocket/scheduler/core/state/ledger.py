@@ -100,6 +100,9 @@ class Ledger(Struct):
     keys: tuple[str, ...] = ()  # the names of the leader's, once it has said; see `sealing`
     revoked_ms: dict[str, int] = {}  # by identity: what was issued up to then is void
     agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
+    departures: dict[
+        int, float
+    ] = {}  # servers, oldest first, with when to book theirs at the latest
     # By role and person, and then by request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended

@@ -4,11 +4,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hocket.model.api import ServerState
-from hocket.model.messages import CheckState
+from hocket.model.messages import CheckState, Exit
 from hocket.model.resources import UNMEASURED, Machine
+from hocket.model.use import Consumed
 from hocket.scheduler.core.state.recovery import Gap, Unopened
 from hocket.scheduler.core.state.spent import Payer
-from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime
+from hocket.scheduler.core.state.times import NO_DOWNTIME, Downtime, Times
 from hocket.scheduler.core.state.totals import Unrecorded
 
 
@@ -20,6 +21,17 @@ class Task(Struct, frozen=True, array_like=True, gc=False):
     node_rank: int
     slots: tuple[int, ...]
     seat: int = 0  # in place of those, for a CPU job; see `resources.SEATS`
+
+
+class Departure(Struct, frozen=True, array_like=True, gc=False):
+    """A task that is gone, and whose end has yet to be booked. See `attempts.departures`."""
+
+    task: Task
+    exit: Exit
+    times: Times | None  # none: its row has them
+    has_failed: bool  # its server's health check, at that time
+    consumed: Consumed | None
+    loss: float  # as in `Attempt`
 
 
 FORGOTTEN_REPLICA = 1_000_000  # of a power order that stands for any that a restore forgot
@@ -99,6 +111,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     found_silent_after: Downtime = NO_DOWNTIME  # if that silence was logged as an outage ended
     connected_s: float = 0.0  # the uptime when its agent last started, or came to that replica
     tasks: tuple[Task, ...] = ()
+    departed: tuple[Departure, ...] = ()
     orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
     spared: tuple[str, ...] = ()  # of those, the ones that may finish; its agent ends the others
     unpaid: tuple[Unpaid, ...] = ()  # see `attempts.late_evidence`
@@ -176,6 +189,11 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     def jobs(self) -> set[str]:
         """All that are known to run here, whether or not the log has their tasks."""
         return {*(task.job for task in self.tasks), *self.orphans}
+
+    @property
+    def unbooked(self) -> tuple[Task, ...]:
+        """The tasks whose rows have no end yet: those that hold slots, and the departed."""
+        return (*self.tasks, *(it.task for it in self.departed)) if self.departed else self.tasks
 
     @property
     def busy_slots(self) -> int:

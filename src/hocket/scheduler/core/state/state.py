@@ -56,6 +56,8 @@ class Changes:
     doubted: list[str] = field(default_factory=list)  # held jobs that may now be known not to run
     claimed: list[int] = field(default_factory=list)  # changed servers whose claims await a look
     parts: dict[str, None] = field(default_factory=dict)  # of sets, that await a look
+    evictions: int = 0  # tasks of borrowers that it has told to leave for owners
+    booked: int = 0  # attempts whose ends its commands have booked, though they could wait
     side_effects: int = 0  # about how many jobs it changed that no command named
     suspects: tuple[Proposal, ...] = ()  # that are to blame, if it raises now
 
@@ -103,6 +105,8 @@ class State:
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant; claims count, loans not
         self.borrowed_by: Counter[str] = Counter()  # accelerators, by tenant
         self.claims_on: dict[int, set[str]] = {}  # jobs, by server; see `attempts.loans`
+        self.evicting: set[str] = set()  # jobs whose claims have borrowers yet to be told
+        self.starting_tasks = 0  # of jobs that are starting
         self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
@@ -254,6 +258,9 @@ class State:
             (self.borrowed_by if job.spec.borrow else self.held_by)[job.spec.tenant] += more
         if (before := old.claim if old else None) is job.claim:
             return
+        (self.evicting.add if job.claim and job.claim.untold else self.evicting.discard)(job.id)
+        if before and job.claim and before.placement is job.claim.placement:
+            return
         for number in before.placement.servers if before else ():
             self.claims_on[number].remove(job.id)
             if not self.claims_on[number]:
@@ -285,7 +292,8 @@ class State:
         if (old := self.servers[number]) != server:  # most reports change only a task's row
             self.changes.replaced_servers.setdefault(number, old)
             self.servers[number] = server
-            if replace(old, tasks=server.tasks) == server and not server.sick:  # the usual change
+            usual = replace(old, tasks=server.tasks, departed=server.departed)
+            if usual == server and not server.sick:
                 cluster = self.ledger.cluster
                 self.counters.recount_tasks(
                     old, server, cluster.rack_of[number], cluster.pool_of(number)
@@ -379,6 +387,10 @@ class State:
             self.queued_for[old.spec.pool] -= 1
         if job.state == "queued":
             self.queued_for[job.spec.pool] += 1
+        if old and old.state == "starting":
+            self.starting_tasks -= old.latest.width
+        if job.state == "starting":
+            self.starting_tasks += job.latest.width
         if job.is_element and (index := self.arrays.get(split_id(job.id)[0])) is not None:
             index.note(old, job)
             self._keep_room(index, self.jobs[split_id(job.id)[0]])

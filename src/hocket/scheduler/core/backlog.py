@@ -1,0 +1,18 @@
+"""The backlog: work that is too much for one entry, and of which each entry does a bounded part.
+
+What is left is recorded in the state, so a new leader goes on where the last one was. While any is
+due, the leader appends entries without a pause.
+"""
+
+from hocket.scheduler.core.attempts import departures, loans
+from hocket.scheduler.core.state.state import State
+
+
+def is_due(state: State) -> bool:
+    return bool(state.ledger.agenda or state.evicting) or departures.are_due(state)
+
+
+def work(state: State) -> None:
+    """After an entry's commands, which may have made some of it needless."""
+    loans.go_on_evicting(state)
+    departures.book_some(state)
