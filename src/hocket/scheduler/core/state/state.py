@@ -39,6 +39,7 @@ WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only t
 class Changes:
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
+    relisted: set[str] = field(default_factory=set)  # parts whose sets' lists have changed
     replaced: dict[str, Job | None] = field(default_factory=dict)  # jobs, as they were before
     forgotten: list[str] = field(default_factory=list)  # jobs that have left for the history
     replaced_servers: dict[int, Server] = field(default_factory=dict)  # as they were before
