@@ -10,10 +10,19 @@ from hocket.scheduler.core.state.commands import Submit
 from hocket.scheduler.replication import log_follower
 from hocket.store.client import Put
 from tests.scheduler.simulation.world import World
-from tests.scheduler.test_simulation import propose
 
 TRIES = 40
 IMPOSSIBLE = JobSpec(("echo", *["x" * 30_000] * 4), accelerators=1_000_000)
+
+
+def propose(submit: Submit, replica) -> None:
+    """As a client does, it tries again when it is turned away."""
+
+    def answered(result) -> None:
+        if result.result().code == "retry_later":
+            propose(submit, replica)
+
+    replica.proposals.propose(submit, None).add_done_callback(answered)
 
 
 def test_refused_submissions_do_not_raise_the_mean_size_of_entries(

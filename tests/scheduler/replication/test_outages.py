@@ -51,7 +51,7 @@ def take_over(leadership: Leadership, site: Driver, *waiting: Command) -> None:
     leadership.receive(
         Forward(site.epoch, [Raw(msgpack.encode(Proposal(1, it))) for it in waiting])
     )
-    leadership._inbox = leadership.outage.notice(site.state, leadership._inbox)
+    leadership.outage.notice(site.state, leadership._inbox)
 
 
 def append_all(leadership: Leadership, site: Driver) -> None:

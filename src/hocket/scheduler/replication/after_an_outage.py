@@ -20,6 +20,7 @@ from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal, in_groups
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.times import Downtime
+from hocket.scheduler.replication.inbox import Inbox
 from hocket.scheduler.replication.waiting import Waiting
 
 
@@ -52,15 +53,15 @@ class AfterAnOutage:
     def forget(self) -> None:
         self.first, self._roll_call, self._after = deque(), None, None
 
-    def notice(self, state: State, inbox: deque[Waiting]) -> deque[Waiting]:
-        """If the log shows a new outage, takes the reports out of the inbox. Returns the rest."""
+    def notice(self, state: State, inbox: Inbox) -> None:
+        """If the log shows a new outage, takes the reports out of the inbox."""
         former, self._after = self._after, (after := state.ledger.roll_due_after)
         if after is None or after == former:
-            return inbox
+            return
         doubted = defaultdict[int, set[int]](set)
         doubted.update((n, set(some)) for n, some in state.attached.items() if n < FIRST_RELAY)
         first, others = deque[Waiting](), deque[Waiting]()
-        for waiting in (*self.first, *inbox):
+        for waiting in (*self.first, *inbox.take_all()):
             proposal = msgpack.decode(waiting.proposal, type=Proposal)
             match proposal.command:
                 case commands.Reported() as report:
@@ -79,7 +80,7 @@ class AfterAnOutage:
                     others.append(waiting)
         first += map(Waiting.from_now, _marks(doubted, after))
         self.first, self._roll_call = first, None
-        return others
+        inbox.extend(others)
 
     def awaits_relays(self, state: State) -> bool:
         """Whether all proposals must wait. Once they need not, `first` has the marks."""

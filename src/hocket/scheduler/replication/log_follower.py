@@ -108,6 +108,7 @@ class LogFollower:
         self.applied = Tail()  # by this process
         self._cut_at = Tail()  # how much of that is in the snapshot
         self.spare_bytes = BURST_BYTES  # what is left of the burst
+        self.commands_s = 0.0  # what the last entry's commands took, with all that followed here
         self.failure = ""  # why it has halted
         self.divergence = ""  # why its state is not to be used for now; see `comparison`
         self.halted = asyncio.Event()
@@ -286,6 +287,9 @@ class LogFollower:
         self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - own_bytes)
         self._advanced.set()
         self._changed(changes)
+        records = max(len(changes.replaced) + len(changes.replaced_servers), changes.side_effects)
+        unasked = changes.side_effects / (1 + len(entry.proposals) + records)
+        self.commands_s = (self._thread_s() - began_s) * (1 - unasked)
 
     def _halt(self, failure: str) -> None:
         self.failure = failure

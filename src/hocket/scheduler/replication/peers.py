@@ -20,6 +20,7 @@ from hocket.model.planning import PlannerAnswer
 from hocket.model.relays import Parcel
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.replication.clocks import Clocks, Dating
+from hocket.scheduler.replication.stalls import Stalls
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
 ENTRIES_IN_STEP = 500
@@ -45,6 +46,13 @@ class Greeting(Struct, frozen=True, tag=True):
     relays: tuple[int, ...] = ()  # whose home it is, as holders
     announces: bool = False  # it has a command that hears of finished jobs
     date_s: float = 0.0  # by its clock
+    lacks_store: bool = False  # it can neither append nor read
+
+
+class Pulse(Struct, frozen=True, tag=True):
+    """In place of a greeting, from a replica whose thread is busy. See `transport.pulse`."""
+
+    worked_s: float  # of processor time, since the last
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -52,6 +60,13 @@ class Forward(Struct, frozen=True, tag=True):
 
     epoch: int
     proposals: list[Raw]
+
+
+class TurnedAway(Struct, frozen=True, tag=True):
+    """Submissions that the leader of this epoch will never append, since it has too many."""
+
+    epoch: int
+    tickets: list[int]
 
 
 class Committed(Struct, frozen=True, tag=True):
@@ -137,7 +152,9 @@ class HistoryPage(Struct, frozen=True, tag=True):
 
 PeerMessage = (
     Greeting
+    | Pulse
     | Forward
+    | TurnedAway
     | Committed
     | Carried
     | FlowsSeen
@@ -170,6 +187,8 @@ class Peers:
         self.digests: dict[tuple[int, int], int] = {}  # this one's latest
         self.relays: tuple[int, ...] = ()  # whose home this one is, as holders
         self.date_s = 0.0  # by this one's clock, at its last greeting
+        self.lacks_store = False
+        self.stalls = Stalls()
         self.greetings: dict[int, Greeting] = {}
         self._clocks = Clocks(replicas)
         self._heard_s: dict[int, float] = {}
@@ -186,13 +205,18 @@ class Peers:
         reaches = tuple(filter(self.reaches, hears))
         own = self.switches_off, self.digests, tuple(self._hung_up_s), self.relays
         news = position, hears, reaches, clock_errors_ms, racks, ready
-        self.broadcast(Greeting(*news, *own, self.announces, self.date_s))
+        self.broadcast(Greeting(*news, *own, self.announces, self.date_s, self.lacks_store))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
         self._heard_s[peer] = now_s()
         self._clocks.note(peer, greeting.date_s, now_s())
         self._hung_up_s.pop(peer, None)
+
+    def pulsed(self, peer: int) -> None:
+        """It keeps the last greeting fresh, unless that may be of an earlier process."""
+        if self._hears(peer) and peer not in self._hung_up_s:
+            self._heard_s[peer] = now_s()
 
     def hung_up(self, peer: int) -> None:
         self._hung_up_s.setdefault(peer, now_s())
@@ -276,7 +300,8 @@ class Peers:
         return self._heard_s.get(peer, -math.inf) > since_s and self.greetings[peer].ready
 
     def _hears(self, peer: int) -> bool:
-        return now_s() - self._heard_s.get(peer, -math.inf) < PEER_SILENT_S
+        heard_s = self._heard_s.get(peer)
+        return heard_s is not None and heard_s > self.stalls.listening_since_s(PEER_SILENT_S)
 
 
 Answer = TypeVar("Answer")

@@ -11,7 +11,7 @@ in turn. So it is read back here, and refused.
 import asyncio
 import itertools
 import logging
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 
 from msgspec import MsgspecError, Raw, msgpack
 
@@ -25,6 +25,7 @@ UNKNOWN = Problem("unknown", "the request may or may not take effect; it is safe
 _VOIDED = Problem(
     "unavailable", "this replica is starting afresh, after another's request met a bug"
 )
+_NO_ROOM = Problem("retry_later", "more is being submitted than the log can take")
 MOST_A_FORWARD = 128
 FORWARD_BYTES = 16 << 20  # well within what a peer reads
 MOST_COMMAND_BYTES = 1_550_000  # etcd takes a write of 1.5 MiB
@@ -84,6 +85,11 @@ class Proposals:
             self._epoch = epoch
             self._unsent = dict.fromkeys(self._pending)
             self._flush()
+
+    def turned_away(self, epoch: int, tickets: Iterable[int]) -> None:
+        """Once a later epoch has begun, they may have been sent to its leader."""
+        for ticket in tickets if epoch == self._epoch else ():
+            self._settle(ticket, _NO_ROOM)
 
     def give_up(self, barred: Container[int] | None) -> None:
         """This replica has halted. If that entry was voided, these are the tickets to blame.

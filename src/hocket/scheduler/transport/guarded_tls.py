@@ -88,6 +88,8 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
         return self._socket.get_write_buffer_size()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
+        if name == "alpn":
+            return self._tls.selected_alpn_protocol()
         return self._tls.getpeercert() if name == "peercert" else default
 
     def _await_caller(self) -> None:
