@@ -36,6 +36,7 @@ from hocket.model.spec import JobSpec
 from hocket.relay.callers import MOST_HANDSHAKES, Doorway, FromAnAgent
 from hocket.relay.relay import Relay
 from hocket.scheduler import timeouts
+from hocket.scheduler.agents import relay_messages
 from hocket.scheduler.agents.relay_messages import LISTS_KEPT, RecentLists
 from hocket.scheduler.agents.relays import Relays
 from hocket.scheduler.agents.roll_call import RollCall
@@ -558,7 +559,8 @@ def test_a_dead_relays_agents_spread_evenly_over_the_others():
     assert len(pairs) == 20 and set(pairs.values()) == {100}
 
 
-def test_both_ends_forget_the_same_lists_of_peers():
+def test_both_ends_forget_the_same_lists_of_peers(monkeypatch):
+    monkeypatch.setattr(relay_messages, "LISTS_BYTES", 0)
     sender, receiver, draws = RecentLists(), RecentLists(), random.Random(0)
     for _ in range(2000):
         peers = PeerList(str(draws.randrange(2 * LISTS_KEPT)), 1, draws.choice([b"old", b"new"]))

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from hocket.agent.connection import Connection
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
-from hocket.model.messages import MAX_LOST_PEERS, PeerList
+from hocket.model.messages import MAX_LOST_PEERS, PartList, PeerList, PlacedPart
 from hocket.model.peer_lists import PeerListSender
-from hocket.scheduler.agents.fan_out import LIGHT_VISITS, SERVERS_A_TURN, FanOut
+from hocket.scheduler.agents.fan_out import NEW_LAUNCH, SERVERS_A_TURN, WORK_A_TURN, FanOut
 from hocket.scheduler.core.servers.presence import desired
 from tests.scheduler.core.wide_jobs import ENDS, Site
 
@@ -77,7 +77,7 @@ def test_an_agent_hangs_up_on_a_list_that_is_missing_or_damaged():
 def test_many_servers_are_told_in_slices_and_a_few_at_once():
     async def run():
         told = []
-        fan_out = FanOut(told.append)
+        fan_out = FanOut(lambda server: told.append(server) or NEW_LAUNCH)
         fan_out.add(range(3 * SERVERS_A_TURN))
         fan_out.add([9000])
         assert told.pop() == 9000
@@ -91,8 +91,24 @@ def test_many_servers_are_told_in_slices_and_a_few_at_once():
 def test_more_servers_are_told_in_a_turn_if_they_are_sent_little():
     async def run():
         told = []
-        FanOut(lambda server: told.append(server) or True).add(range(20 * SERVERS_A_TURN))
+        FanOut(lambda server: told.append(server) or 1).add(range(20 * SERVERS_A_TURN))
         await asyncio.sleep(0)
-        assert told == list(range((1 + LIGHT_VISITS) * SERVERS_A_TURN))
+        assert told == list(range(SERVERS_A_TURN + WORK_A_TURN))
 
     asyncio.run(run())
+
+
+def test_a_large_sets_parts_go_once_and_again_if_they_were_forgotten_or_differ():
+    first = desired(Site(16, 16).state, 0)
+    [launch] = first.launches
+    parts = tuple(PlacedPart(n, "", str(n), "key", 1, (0,), launch.peers[:1]) for n in range(20))
+
+    def with_parts(*lists):
+        own = (replace(launch, job=str(n), parts=it) for n, it in enumerate(lists))
+        return replace(first, launches=tuple(own))
+
+    told = [with_parts(parts, parts), with_parts((*parts,)), with_parts(()), with_parts(parts)]
+    sent = split(told := [*told, with_parts(parts[1:], parts)])
+    assert sum(isinstance(each, PartList) for each in sent) == 3
+    assert hear(sent) == (told, "")
+    assert hear(sent[1:]) == ([], "it sent nonsense: job 0 came without its list of parts")

@@ -4,7 +4,8 @@ The connection's certificate names the server. The replica sends `Desired` when 
 and whenever it changes. The agent sends `Status` once it has a `Desired`, and whenever the status
 changes. Each is the whole state and not a difference, so nothing is acknowledged or resent on a
 connection. A `Launch` is the order to run one *task*: a job's part on this server.
-A wide job's peers and a bulky spec are sent only once, as `peer_lists` and `bulky_specs` describe.
+A wide job's peers, a large set's parts and a bulky spec are sent only once, as `peer_lists` and
+`bulky_specs` describe.
 
 An agent's disk may be old or empty, so nothing rests on it. Instead:
 
@@ -44,7 +45,7 @@ task is *held*, which means prepared for good.
 from collections.abc import Sequence
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from hocket.model.detours import MOST_SIGHTINGS, Sighting, open_paths
@@ -144,7 +145,7 @@ class PlacedPart(Struct, frozen=True, array_like=True, gc=False):
     peers: tuple[Peer, ...]  # only the first, unless this task's script starts steps there
 
 
-class Launch(Struct, frozen=True, gc=False):
+class Launch(Struct, frozen=True, omit_defaults=True, gc=False):
     """One task of one attempt. The agent itself enforces the spec's time limit."""
 
     job: str
@@ -189,9 +190,10 @@ class Launch(Struct, frozen=True, gc=False):
     ticket: bytes = b""  # sealed; the agent keeps the latest, to show it after a restore
     submission: bytes = b""  # sealed, and kept with that; what the job needs to run again
     tap: Tap | None = None
-    parts: tuple[PlacedPart, ...] = ()  # those of its set that have a place, with its own
-    # With `stop`: it gives way, and will run again. Every launch carries the name, so it is short.
-    evicted: bool = field(default=False, name="out")
+    # Those of its set that have a place, with its own. Empty while it is on standby.
+    parts: tuple[PlacedPart, ...] = ()
+    part_list: bytes = b""  # only on a connection: the digest of the `PartList` that has those
+    evicted: bool = False  # with `stop`: it gives way, and will run again
 
     @property
     def places(self) -> tuple[int, ...]:
@@ -278,6 +280,13 @@ class PeerList(Struct, frozen=True, tag=True, gc=False):
 
     job: str
     attempt: int
+    packed: bytes
+
+
+class PartList(Struct, frozen=True, tag=True, gc=False):
+    """The parts of a large set, likewise."""
+
+    digest: bytes
     packed: bytes
 
 
@@ -576,6 +585,7 @@ class StepReply(Struct, frozen=True, tag=True):
 ToAgent = (
     Desired
     | PeerList
+    | PartList
     | BulkySpec
     | Pong
     | Homeless

@@ -169,10 +169,10 @@ class Site:
             host.let_go()
         await self.settle()
 
-    async def settle(self):
+    async def settle(self, step_s=0.01):
         idle_turns = 0
         while idle_turns < IDLE_TURNS:
-            self.now_s += 0.01
+            self.now_s += step_s
             with self.meter("turns"):
                 await asyncio.sleep(0)
             idle_turns = 0 if self._carry() + self._commit() else idle_turns + 1

@@ -304,5 +304,5 @@ def test_launches_that_share_their_common_part_are_as_if_each_were_made_alone(mo
         step()
         shared = all_launches(2)
         with monkeypatch.context() as patch:
-            patch.setattr(launches, "_kept", {})
+            patch.setattr(launches, "_made", launches._made._replace(by_job={}))
             assert shared == all_launches(99)

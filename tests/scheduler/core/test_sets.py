@@ -150,7 +150,7 @@ def test_a_part_that_fails_apart_restarts_alone_on_its_sound_servers():
     assert states(site) == ["queued", "running"]
     assert site.view("1").room == (0, 1) and not site.view("1").together
     site.place("1", 3, 1)
-    assert 2 in site.state.changes.servers
+    assert site.state.changes.relisted == {"2"}
     (launch,) = desired(site.state, 2).launches
     assert launch.attempt == 1 and not launch.stop
     assert [it.peers[0].address for it in launch.parts] == ["host3", "host2"]

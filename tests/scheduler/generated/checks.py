@@ -77,7 +77,10 @@ class Checks:
             for number in range(len(state.servers))
         ]
         changed = {number for number, old in enumerate(before) if old != self._launches[number]}
-        assert changed <= state.changes.servers, entry
+        for number in changed - state.changes.servers:
+            for old, new in zip(before[number], self._launches[number], strict=True):
+                is_relisted = new.job in state.changes.relisted
+                assert new == (replace(old, parts=new.parts) if is_relisted else old), entry
 
     def _check_jobs(self, site):
         state, before = site.state, self._placed

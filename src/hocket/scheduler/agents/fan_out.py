@@ -4,25 +4,34 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
-SERVERS_A_TURN = 128  # of the event loop
-LIGHT_VISITS = 8  # count as one. Or the first servers' answers would hold up the others' orders
+SERVERS_A_TURN = 128  # of the event loop, if each is sent a new launch
+NEW_LAUNCH = 4  # its work, with its peers. The first servers' answers would hold up smaller slices
+WORK_A_TURN = SERVERS_A_TURN * NEW_LAUNCH
 
 
 class FanOut:
-    def __init__(self, visit: Callable[[int], bool | None], pause_s: float = 0.0) -> None:
-        """`visit` may say that it was light, since it sent little. A pause precedes each slice."""
+    def __init__(self, visit: Callable[[int], int], pause_s: float = 0.0) -> None:
+        """`visit` returns its work: about one for each launch. A pause precedes each slice."""
         self._pause_s = pause_s
         self._visit = visit
         self._waiting = OrderedDict[int, None]()
         self._is_scheduled = False
 
     def add(self, servers: Iterable[int]) -> None:
-        """Visits the first slice at once, so a narrow job never waits behind a wide one."""
-        ordered, at_once = sorted(servers), 0 if self._pause_s else SERVERS_A_TURN
-        self._waiting.update(dict.fromkeys(ordered[at_once:]))
-        self._schedule()
-        for server in ordered[:at_once]:
-            self._visit(server)
+        """Visits a first slice at once, so a narrow job never waits behind a wide one."""
+        added = OrderedDict.fromkeys(sorted(servers))
+        try:
+            self._visit_some(added, 0 if self._pause_s else SERVERS_A_TURN)
+        finally:
+            self._waiting.update(added)
+            self._schedule()
+
+    def _visit_some(self, servers: OrderedDict[int, None], most: int) -> None:
+        work = 0
+        for _ in range(min(most, len(servers))):
+            work += max(1, self._visit(servers.popitem(last=False)[0]))
+            if work >= WORK_A_TURN or not servers:
+                return
 
     def _schedule(self) -> None:
         if self._waiting and not self._is_scheduled:
@@ -34,11 +43,8 @@ class FanOut:
                 loop.call_soon(self._take_turn)
 
     def _take_turn(self) -> None:
-        left = SERVERS_A_TURN * LIGHT_VISITS
         try:
-            while self._waiting and left > 0:
-                is_light = self._visit(self._waiting.popitem(last=False)[0])
-                left -= 1 if is_light else LIGHT_VISITS
+            self._visit_some(self._waiting, WORK_A_TURN)
         finally:
             self._is_scheduled = False
             self._schedule()

@@ -5,6 +5,7 @@ its *home*, and only that connection carries its agents' messages. It leaves by 
 Each agent's connection is a numbered *stream*.
 """
 
+from collections import OrderedDict
 from typing import TypeVar
 
 from msgspec import Struct
@@ -12,12 +13,14 @@ from msgspec.structs import replace
 
 from hocket.model.bitmaps import Bitmap
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
-from hocket.model.messages import FromAgent, PeerList, RelayPass
+from hocket.model.messages import FromAgent, PartList, PeerList, RelayPass
 from hocket.model.relays import Parcel, Share
 from hocket.site.identity import Credential
 
 MAX_BATCH_BYTES = 128 * 1024 * 1024
-LISTS_KEPT = 64
+LISTS_KEPT = 64  # at least, and as many more as fit
+LISTS_BYTES = 8 * 1024 * 1024
+NAME_BYTES = 256  # of each, beside its contents
 
 
 class _Item(Struct, frozen=True, tag=True, array_like=True, gc=False):
@@ -93,9 +96,9 @@ class Told(_Item, frozen=True):
     frame: bytes  # for the agent; the relay does not read it
 
 
-class ToldPeers(_Item, frozen=True):
+class ToldList(_Item, frozen=True):
     stream: int
-    peers: PeerList  # see `RecentLists`
+    listed: PeerList | PartList  # see `RecentLists`
 
 
 class ToldSpec(_Item, frozen=True):
@@ -120,7 +123,7 @@ Down = (
     | RoomToJoin
     | Shares
     | Told
-    | ToldPeers
+    | ToldList
     | ToldSpec
     | WantPing
     | Closed
@@ -140,14 +143,15 @@ FROM_RELAY = Decoder[list[Up]](AGENT_PROTOCOL, "the relay's message", list[Up])
 TO_RELAY = Decoder[Answers](AGENT_PROTOCOL, "the answer to this relay", Answers)
 
 
-_Large = TypeVar("_Large", PeerList, ToldSpec)
+_Large = TypeVar("_Large", bound=PeerList | PartList | ToldSpec)
 
 
 class RecentLists:
-    """Both ends keep the same few lists of peers and specs, so each crosses once for a gang."""
+    """Both ends keep the same latest lists and specs, so each crosses once for a gang or a set."""
 
     def __init__(self) -> None:
-        self._packed: dict[object, bytes] = {}
+        self._packed = OrderedDict[object, bytes]()
+        self._room_bytes = LISTS_BYTES
 
     def shortened(self, large: _Large) -> _Large:
         if self._packed.get(_name(large)) == large.packed:
@@ -160,11 +164,16 @@ class RecentLists:
         return replace(large, packed=self._packed[_name(large)])
 
     def _keep(self, large: _Large) -> _Large:
+        if (old := self._packed.pop(_name(large), None)) is not None:
+            self._room_bytes += NAME_BYTES + len(old)
         self._packed[_name(large)] = large.packed
-        if len(self._packed) > LISTS_KEPT:
-            del self._packed[next(iter(self._packed))]
+        self._room_bytes -= NAME_BYTES + len(large.packed)
+        while self._room_bytes < 0 and len(self._packed) > LISTS_KEPT:
+            self._room_bytes += NAME_BYTES + len(self._packed.popitem(last=False)[1])
         return large
 
 
-def _name(large: PeerList | ToldSpec) -> object:
-    return large.checksum if isinstance(large, ToldSpec) else (large.job, large.attempt)
+def _name(large: PeerList | PartList | ToldSpec) -> object:
+    if isinstance(large, PeerList):
+        return large.job, large.attempt
+    return large.checksum if isinstance(large, ToldSpec) else large.digest

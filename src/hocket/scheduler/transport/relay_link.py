@@ -7,7 +7,7 @@ from msgspec import msgpack
 
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
-from hocket.model.messages import AGENT_SILENT_S, BulkySpec, PeerList, RelayPass, ToAgent
+from hocket.model.messages import AGENT_SILENT_S, BulkySpec, PartList, PeerList, RelayPass, ToAgent
 from hocket.model.relays import FIRST_RELAY, Parcel, Share
 from hocket.scheduler.agents import relay_messages as items
 from hocket.scheduler.agents.relay_messages import FROM_RELAY, MAX_BATCH_BYTES, Down, Up
@@ -124,8 +124,8 @@ class RelayLink(Batching[list[Up], Down]):
                 agent.end_session()
 
     def tell(self, stream: int, message: ToAgent) -> None:
-        if isinstance(message, PeerList):
-            self.put(items.ToldPeers(stream, self._lists.shortened(message)))
+        if isinstance(message, PeerList | PartList):
+            self.put(items.ToldList(stream, self._lists.shortened(message)))
         elif isinstance(message, BulkySpec):
             packed = msgpack.encode((message.spec, message.submission))
             told = items.ToldSpec(stream, message.number, zlib.crc32(packed), packed)

@@ -183,9 +183,8 @@ def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
     job = resources.with_server_size(state, replace(job.with_claim(None), state=moves[event]))
     was_placed = state.jobs.get(job.id, job).is_placed
     job = orders.put_job(state, job, sentence)
-    if job.spec.part and job.is_placed != was_placed:  # each launch says where the others are
-        for other in parts.of(state, job):
-            state.changes.servers.update(other.placement.servers * other.is_placed)
+    if job.spec.part and job.is_placed != was_placed:
+        parts.note_move(state, job)
     if job.is_element:
         elements.tell_array(state, job)
     if job.id in state.dependents and job.is_finished:

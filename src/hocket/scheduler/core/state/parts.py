@@ -65,14 +65,33 @@ def _is_to_end_too(state: State, script: Job) -> bool:
     )
 
 
-def placed(state: State, job: Job, node_rank: int) -> tuple[PlacedPart, ...]:
-    """For the launch of this task. Empty if it is to keep the last list that it had.
+def has_a_script(job: Job) -> bool:
+    return bool(job.spec.batch) and is_first(job)
+
+
+def note_move(state: State, job: Job) -> None:
+    """A part has got a place, or left it.
+
+    Each launch that may have begun says where the others are. Only a script acts on that at once.
+    """
+    for other in of(state, job):
+        if other.is_placed and not other.latest.standby:
+            state.changes.relisted.add(other.id)
+            if has_a_script(other):
+                state.changes.servers.add(other.placement.servers[0])
+
+
+def for_a_script(state: State, job: Job, node_rank: int) -> tuple[PlacedPart, ...]:
+    """`placed`, for a task of the part that has one. Empty if it is to keep its last list.
 
     A script goes on without a part that leaves its list, so one that is to end is not told.
     """
-    if job.spec.batch and is_first(job) and _is_to_end_too(state, job):
+    if _is_to_end_too(state, job):
         return ()
-    most_peers = None if job.spec.batch and is_first(job) and node_rank == 0 else 1
+    return placed(state, job, None if node_rank == 0 else 1)
+
+
+def placed(state: State, job: Job, most_peers: int | None = 1) -> tuple[PlacedPart, ...]:
     return tuple(
         PlacedPart(
             it.spec.part.index,

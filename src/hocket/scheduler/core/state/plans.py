@@ -4,15 +4,10 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from hocket.model.kept import Kept
 from hocket.model.plan import Pin, Plan
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
-
-PLANS_INDEXED = 32
-
-# Cached by the plan's id(), since hashing a plan is as slow as indexing it again. The plan
-# itself is kept too, so that no other object gets its id.
-_indexed: dict[int, tuple[Plan, dict[int, list[Pin]]]] = {}
 
 
 def put_plan(state: State, job: Job, plan: Plan) -> None:
@@ -28,17 +23,16 @@ def without_plan(job: Job) -> Job:
 
 def own_part(plan: Plan, server: int) -> Plan:
     """The plan with only the pins from or to this server. A wide job has very many others."""
-    if not plan.pins:
-        return plan
-    if id(plan) not in _indexed:
-        by_server = defaultdict(list)
-        for pin in plan.pins:
-            by_server[pin.source].append(pin)
-            by_server[pin.destination].append(pin)
-        if len(_indexed) >= PLANS_INDEXED:
-            del _indexed[next(iter(_indexed))]
-        _indexed[id(plan)] = plan, by_server
-    return replace(plan, pins=tuple(_indexed[id(plan)][1].get(server, ())))
+    return replace(plan, pins=tuple(_by_server(plan.pins).get(server, ()))) if plan.pins else plan
+
+
+@Kept
+def _by_server(pins: tuple[Pin, ...]) -> dict[int, list[Pin]]:
+    by_server = defaultdict(list)
+    for pin in pins:
+        by_server[pin.source].append(pin)
+        by_server[pin.destination].append(pin)
+    return by_server
 
 
 def describe(plan: Plan) -> str:

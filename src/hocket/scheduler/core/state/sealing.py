@@ -25,10 +25,10 @@ class Keys:
         """The first seals. The others only open what they once sealed."""
         self._ciphers = dict(map(_derived, secrets))
         self.names = tuple(self._ciphers)
+        self._heads = [_MARK + bytes.fromhex(name) for name in self.names]
 
     def seal(self, purpose: Purpose, text: bytes) -> bytes:
-        name = self.names[0]
-        return _MARK + bytes.fromhex(name) + self._ciphers[name].encrypt(text, [purpose.encode()])
+        return self._heads[0] + self._ciphers[self.names[0]].encrypt(text, [purpose.encode()])
 
     def open(self, purpose: Purpose, sealed: bytes) -> bytes | None:
         """None unless one of these keys sealed it, for this purpose."""

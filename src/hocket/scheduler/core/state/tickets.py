@@ -10,13 +10,13 @@ Agents keep tickets across upgrades, so a field may be added to either, but neve
 """
 
 import zlib
-from functools import lru_cache
 from itertools import accumulate, pairwise
 from typing import Literal
 
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
+from hocket.model.kept import Kept
 from hocket.model.messages import TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.attempt import StopCause
@@ -129,7 +129,7 @@ def _start(command: tuple[str, ...]) -> tuple[str, ...]:
 
 
 def packed(numbers: tuple[int, ...]) -> Numbers:
-    return numbers if len(numbers) <= MOST_LISTED else _compressed(_ByIdentity(numbers))
+    return numbers if len(numbers) <= MOST_LISTED else _compressed(numbers)
 
 
 def unpacked(numbers: Numbers) -> tuple[int, ...]:
@@ -138,19 +138,6 @@ def unpacked(numbers: Numbers) -> tuple[int, ...]:
     return tuple(accumulate(msgpack.decode(zlib.decompress(numbers))))
 
 
-class _ByIdentity:
-    """Hashing a wide job's servers for each of its launches would cost the square of its width."""
-
-    def __init__(self, numbers: tuple[int, ...]) -> None:
-        self.numbers = numbers
-
-    def __hash__(self) -> int:
-        return id(self.numbers)
-
-    def __eq__(self, other: object) -> bool:
-        return isinstance(other, _ByIdentity) and other.numbers is self.numbers
-
-
-@lru_cache(64)
-def _compressed(wide: _ByIdentity) -> bytes:
-    return zlib.compress(msgpack.encode([b - a for a, b in pairwise((0, *wide.numbers))]))
+@Kept
+def _compressed(numbers: tuple[int, ...]) -> bytes:
+    return zlib.compress(msgpack.encode([b - a for a, b in pairwise((0, *numbers))]))
