@@ -6,7 +6,7 @@ from hocket.model.job import Report, Request
 from hocket.model.mesh import Dimension
 from hocket.model.plan import Placement
 from hocket.planner.policies import phased
-from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
+from hocket.planner.queueing.queue import LONGEST_FRONT
 from hocket.planner.traffic.matrix import Matrix
 from hocket.planner.traffic.memory import forget_matrices
 from tests.planner.driver import Driver, new_estimator, one_spine
@@ -16,7 +16,7 @@ from tests.planner.views import (
 
 
 def test_thousands_of_lines_have_a_short_front_with_the_first_of_every_size() -> None:
-    queue = Queue()
+    queue = Driver(one_spine(1, 1)).planner.queue
     for number in range(10_000):
         queue.add(Request(str(number), 8 * (1 + number // 1000), priority=-(number % 1000)))
     queue.add(Request("small", 1, priority=-1000))

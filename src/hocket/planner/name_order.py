@@ -12,6 +12,8 @@ from itertools import groupby
 from hocket.model.cluster import Cluster
 from hocket.model.fleet import NO_SERVERS, Servers
 from hocket.model.job import Request
+from hocket.model.server_set import ServerSet
+from hocket.planner.masks import as_mask
 from hocket.planner.slots import Slots, whole_segments
 
 
@@ -23,13 +25,13 @@ class NameOrder:
         """A reservation may have no other servers."""
         return job.sorted_ranks and job.segment > 1 and not job.reservation
 
-    def with_strays(self, job: Request, barred: Servers) -> Servers:
+    def with_strays(self, job: Request, barred: ServerSet) -> ServerSet:
         """Adds the servers that are out of order, unless the job could not run without them."""
         slots, wanted = self._slots, self._cluster.servers_for
         if not (self.bears_on(job) and wanted(job.accelerators) > job.segment and self._strays):
             return barred
-        more = slots.fleet.union(barred, self._strays)
-        left = slots.usable_counts_but(slots.fleet.union(more, slots.excluded(job.exclude)))
+        more = barred | as_mask(self._strays)
+        left = slots.usable_counts_but(more | slots.excluded(job.exclude))
         return more if whole_segments(left, job.segment).sum() >= wanted(job.fewest) else barred
 
     @cached_property

@@ -5,12 +5,12 @@ from abc import ABC, abstractmethod
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
 from functools import partial
-from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from hocket.model import fit
+from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Placement
@@ -28,12 +28,14 @@ from hocket.model.planning import (
     SiteView,
     Waiting,
 )
+from hocket.model.server_set import NONE
 from hocket.planner.island_search import Want
 from hocket.planner.job import Job
 from hocket.planner.lending.lender import Lender
 from hocket.planner.name_order import NameOrder
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.contenders import contenders
+from hocket.planner.queueing.kinds import Kinds
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
 from hocket.planner.queueing.quotas import End, InLine, QuotaLine, counted_on_s, end_of
@@ -65,9 +67,10 @@ class Planner(ABC):
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.slots = Slots(cluster)
-        self.queue = Queue()
         self._scene = fit.Scene(cluster.pool(None), self.slots.fleet)
         self.calendar = Calendar(self._scene, cluster.min_run_s)
+        self.queue = Queue(Kinds(self.calendar, self._scene))
+        self._running_kinds = Kinds(self.calendar, self._scene)
         self._promises = Promises(self.slots, cluster.max_delay_s, self.calendar)
         self.running: dict[str, Job] = {}  # but for borrowers, which only the lender knows
         self._running_of = defaultdict[str, dict[str, Job]](dict)  # the same, by tenant
@@ -88,10 +91,10 @@ class Planner(ABC):
         self._lingering: dict[str, _Lingering] = {}  # by job
         self._ending: dict[int, tuple[str, float]] = {}  # by such a server: the tenant, until when
         self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
-        self._name_order = NameOrder(cluster, self.slots)
-        # Jobs to which the servers' equipment or names matter, and whether it is the names.
-        self._with_needs: dict[str, bool] = {}
-        self._is_resized = False  # since those were last compared with the servers
+        self._order_names()
+        # Since the last round, whether servers have other equipment, and have come or gone.
+        self._is_resized = self._has_other_servers = False
+        self._was_behind = False  # the queue, so its front may have lacked some jobs
 
     @abstractmethod
     def decide(self, now_s: float) -> list[Decision]:
@@ -103,15 +106,15 @@ class Planner(ABC):
 
     def stand_by(self) -> None:
         """In place of `decide`, while another planner decides. Drops the work that facts left."""
-        return
+        self._follow_marks()
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether some jobs have yet to follow a change of the calendar or of the servers."""
+        return self.queue.is_behind or self.lender.queue.is_behind or self._running_kinds.is_behind
 
     def catch_up(self, now_s: float) -> None:
         """Works out where jobs could go, once for many facts. `decide` begins with this."""
-        for name in self._with_needs if self._is_resized else ():
-            request = self.queue.get(name) or self.running[name].request
-            if (too_small := self._unfit_for(request)) != request.too_small:
-                self._bar(name, too_small=too_small)
-        self._is_resized = False
         self._promises.evicting_s = self.lender.longest_grace_s
         self._promises.graces = self.lender.graces
         self._ending = {
@@ -119,24 +122,48 @@ class Planner(ABC):
             for server, (tenant, until_s) in self._ending.items()
             if until_s > now_s
         }
-        self._follow_calendar(now_s)
+        self.calendar.now_s = now_s
+        self._follow_marks()
         islands = self.slots.islands
-        if islands and not islands.are_all_listed and islands.seek(self._wants(now_s)):
+        if islands and not islands.are_all_listed and self.slots.seek_islands(self._wants(now_s)):
             self._found_an_island()
 
-    def _follow_calendar(self, now_s: float) -> None:
-        everybody = chain(self.running, self.queue.names, self.lender.queue.names)
-        for name in self.calendar.advance(now_s, everybody):
-            if borrower := self.lender.queue.get(name):
-                self.lender.enqueue(borrower)
-            else:
-                self._mark(name)
+    def _all_kinds(self) -> tuple[Kinds, ...]:
+        return self.queue.kinds, self.lender.queue.kinds, self._running_kinds
 
-    def _mark(self, name: str) -> None:
-        job = self.running.get(name)
-        request = job.request if job else self.queue.get(name)
-        if request and (marked := self.calendar.marked(request)) is not request:
-            self._bar(name, closed=marked.closed, reserved=marked.reserved)
+    def _follow_marks(self) -> None:
+        for kinds in self._all_kinds() if self._is_resized or self._has_other_servers else ():
+            kinds.doubt_needs(self._is_resized)
+        self._is_resized = self._has_other_servers = False
+        self._has_news |= self._was_behind
+        self.lender.catch_up()
+        kinds = self._running_kinds
+        for name in (*self._watched(), *kinds.take_changed()) if kinds.is_behind else ():
+            if job := self.running.get(name):
+                old, job.request = job.request, kinds.marks(name).on(job.request)
+                if job.request is not old:
+                    self._remarked(name)
+        for name in self.queue.catch_up(self._watched()):
+            self._remarked(name)
+        self._was_behind = self.queue.is_behind
+
+    def _watched(self) -> Iterable[str]:
+        """Jobs whose new marks must be noticed at once, however many others have some too."""
+        return ()
+
+    def _remarked(self, name: str) -> None:
+        """Other servers are now barred to a job that runs or waits."""
+        self._has_news = True
+
+    def _order_names(self) -> None:
+        order = NameOrder(self.cluster, self.slots)
+        self.queue.kinds.name_order = self._running_kinds.name_order = order
+
+    def _note_calendar(self, entries: tuple[Reservation, ...]) -> None:
+        if entries or self.calendar.entries:
+            self.calendar.note(entries)
+            for kinds in self._all_kinds():
+                kinds.doubt_all()
 
     def tell(self, fact: Fact) -> None:
         match fact:
@@ -144,8 +171,7 @@ class Planner(ABC):
                 self._route(fact)
             case RunningJobs():
                 for request, at in fact:
-                    marked = self._marked(request)
-                    self._adopt(Job(marked, at.placement, at.started_s, at.plan, at.profile))
+                    self._adopt(Job(request, at.placement, at.started_s, at.plan, at.profile))
             case ServerView():
                 self._follow_servers(fact)
             case SiteView():
@@ -158,7 +184,6 @@ class Planner(ABC):
         if borrows and (name in self.queue.names or name in self._in_backoff):
             self._follow_job(JobView(name))
         if borrows or name in self.lender:
-            self.calendar.forget(name)
             self.lender.follow(view if borrows else JobView(name), self._leads)
         if not borrows:
             self._follow_job(view)
@@ -171,9 +196,9 @@ class Planner(ABC):
         self._follow_last_tasks(name, request, placed)
         self._follow_backoff(view)
         if request and whole:
-            self._follow_running(self._marked(request), whole)
+            self._follow_running(request, whole)
         elif waiting := view.waiting:
-            if (waiting := self._marked(waiting)) != self.queue.get(name):
+            if not self.queue.has(waiting):
                 self._enqueue(waiting)
             self._has_news |= self._promises.follow(name, view.standing)
         else:
@@ -185,7 +210,9 @@ class Planner(ABC):
             self._adopt(
                 Job(request, placed.placement, placed.started_s, placed.plan, placed.profile)
             )
-        elif (job.request, job.started_s) != (request, placed.started_s):
+            return
+        request = self._running_kinds.add(request).on(request)
+        if (job.request, job.started_s) != (request, placed.started_s):
             self._revise(job, request, placed.started_s)
 
     def _follow_backoff(self, view: JobView) -> None:
@@ -229,7 +256,7 @@ class Planner(ABC):
             self._promises.note_silence(server, view.silent_s)
             if view.usable == (server in self.slots.unusable):
                 self.slots.set_usable(server, view.usable)
-                self._is_resized = self._is_resized or any(self._with_needs.values())
+                self._has_other_servers = True
 
     def _follow_site(self, view: SiteView) -> None:
         self._has_news = True
@@ -239,7 +266,7 @@ class Planner(ABC):
             self.slots.set_link(link, gbps)
         if view.calendar is not None:
             self._promises.reopen()
-            self.calendar.note(view.calendar)
+            self._note_calendar(view.calendar)
         if view.timing is not None:
             self.timing_on = view.timing
         if usage := view.usage:
@@ -285,6 +312,7 @@ class Planner(ABC):
         del self._running_of[job.request.tenant][name]
         if not self._running_of[job.request.tenant]:
             del self._running_of[job.request.tenant]
+        self._running_kinds.discard(name)
         self.lender.borrowers.unclaim(name)
         self.slots.release(job.placement)
         self._promises.release(job.placement)
@@ -296,16 +324,14 @@ class Planner(ABC):
         self._has_news |= name in self.queue.names
         self.queue.discard(name)
         self._promises.forget(name)
-        self._with_needs.pop(name, None)
-        self.calendar.forget(name)
 
     def _grow(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.slots.grow(cluster)
-        self._name_order = NameOrder(cluster, self.slots)
+        self._order_names()
         self._promises.grow(cluster.servers)
         self.lender.grow()
-        self.calendar.note(self.calendar.entries)
+        self._note_calendar(self.calendar.entries)
         self._is_resized = True
 
     def explain(self, name: str) -> Explanation | None:
@@ -420,7 +446,7 @@ class Planner(ABC):
         """Whether only the calendar keeps a job from being first."""
         if request.reserved:
             return True
-        would_fit = bool(request.closed) and self._could_fit(replace(request, closed=frozenset()))
+        would_fit = bool(request.closed) and self._could_fit(replace(request, closed=NONE))
         return would_fit and not self._promises.is_let_in_soon(request, self.calendar.now_s)
 
     def _may_start(self, request: Request) -> bool:
@@ -456,25 +482,6 @@ class Planner(ABC):
         return wants
 
     def _found_an_island(self) -> None:
-        self._has_news = True
-
-    def _marked(self, request: Request) -> Request:
-        request = self.calendar.marked(request)
-        sorts = self._name_order.bears_on(request)
-        if not (sorts or fit.depends_on(request, "equipment")):
-            return request
-        self._with_needs[request.name] = sorts
-        return replace(request, too_small=self._unfit_for(request))
-
-    def _unfit_for(self, request: Request) -> frozenset[int]:
-        return self._name_order.with_strays(request, fit.barred(request, self._scene, "equipment"))
-
-    def _bar(self, name: str, **fields: object) -> None:
-        """Amends what bears on the servers that a job may have."""
-        if job := self.running.get(name):
-            job.request = replace(job.request, **fields)
-        elif waiting := self.queue.get(name):
-            self._enqueue(replace(waiting, **fields))
         self._has_news = True
 
     def quota_lines(self, requests: Iterable[Request]) -> dict[str, list[InLine]]:
@@ -573,6 +580,7 @@ class Planner(ABC):
 
     def _run(self, job: Job) -> None:
         self.queue.discard(job.request.name)
+        job.request = self._running_kinds.add(job.request).on(job.request)
         self.slots.take(job.placement)
         self._running_of[job.request.tenant][job.request.name] = job
         if job.request.reserved:  # it may outlast its reservation

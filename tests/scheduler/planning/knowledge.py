@@ -6,6 +6,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import asdict, replace
 
 from hocket.planner.policies.baselines import StandIn
+from hocket.planner.queueing.kinds import UNMARKED
 from hocket.scheduler.planning.columns import in_columns
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_host import PlannerHost
@@ -84,7 +85,7 @@ def _unsettled(planner):
 
 def _unmarked(request):
     """A planner works these out for itself, as it next decides."""
-    return replace(request, too_small=frozenset(), closed=frozenset(), reserved=False)
+    return UNMARKED.on(request)
 
 
 def _job(planner, name, unsettled, but_for_plans):

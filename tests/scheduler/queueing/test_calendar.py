@@ -402,13 +402,14 @@ def test_the_calendar_and_latest_starts_are_kept_in_a_random_stream(seed: int) -
 
 
 @pytest.mark.parametrize(
-    ("method", "promise"), [("advance", "P18|P14|P1:"), ("phases", "P14")], ids=["stale", "blind"]
+    ("method", "answer", "promise"),
+    [("next_turn_s", float("inf"), "P18|P14|P1:"), ("phases", (), "P14")],
+    ids=["stale", "blind"],
 )
 def test_a_planner_that_neglects_the_calendar_is_caught(
-    method: str, promise: str, monkeypatch: pytest.MonkeyPatch
+    method: str, answer: object, promise: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    honest = getattr(Calendar, method)
-    monkeypatch.setattr(Calendar, method, lambda *given: list(honest(*given))[:0])
+    monkeypatch.setattr(Calendar, method, lambda *given: answer)
     with pytest.raises(AssertionError, match=promise):
         for seed in range(0, 40, 2):
             WithCalendar(seed).play()

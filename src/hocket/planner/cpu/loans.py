@@ -22,6 +22,11 @@ class Loans:
         self._exposed: dict[Holder, None] = {}  # CPU jobs that name a reservation, and may be ended
         self._awaited: dict[str, set[int]] = {}  # by waiting job
 
+    @property
+    def waiting(self) -> Iterable[str]:
+        """The jobs for which borrowers are leaving."""
+        return self._awaited.keys()
+
     def add(self, holder: Holder) -> None:
         request = holder.request
         if request.borrow:

@@ -43,7 +43,8 @@ from hocket.planner.cpu.reach import islands_by_server
 from hocket.planner.cpu.room import BLOCK, Kind, Room, kind_of
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.fair_share import ADVANCE_S
-from hocket.planner.queueing.queue import Queue, User, user_of
+from hocket.planner.queueing.kinds import Kinds
+from hocket.planner.queueing.queue import Line, Queue, User, user_of
 
 DEPTH = 32  # jobs of each line that are considered
 CONSIDERED = 256  # in all, but at least one from each line
@@ -53,12 +54,12 @@ REVIEWED = 16  # kinds of job, for the first that trainings leave room for
 
 
 class _Queue(Queue):
-    def line_of(self, request: Request) -> tuple[int, int, str]:
+    def line_of(self, request: Request) -> Line:
         """Each size has its own, or jobs that cannot fit would hide one that can."""
         whose = request.owner if request.exclude or request.avoid else ""
-        kind = f"{kind_of(request)} {whose} {hash(request.closed)} {request.reserved}"
-        kind += f" {len(request.beside)}"
-        return request.priority, request.servers, kind + " runtime" * request.needs_runtime
+        bars = request.closed, request.reserved, request.needs_runtime
+        rest = kind_of(request), whose, bars, len(request.beside)
+        return request.priority, request.servers, rest
 
 
 @dataclass(eq=False, slots=True)
@@ -71,13 +72,14 @@ class _Keeper:
 
 class CpuPool:
     def __init__(self, pool: Pool, min_run_s: float) -> None:
-        self.queue = _Queue()
         self.is_due = False  # something has changed that may let a job start
         self.loans = Loans()
         self._name, self._lends = pool.name, bool(pool.accelerators_per_server)
         self._room = Room(ServerSize.of(pool))
         self._scene = fit.Scene(pool, Fleet())
         self._calendar = Calendar(self._scene, min_run_s)
+        self.queue = _Queue(Kinds(self._calendar))
+        self._parts_turn_s = math.inf  # when the phase of a part that is beside another ends
         self._servers: list[int] = []  # the cluster's numbers, by the pool's own
         self._own: dict[int, int] = {}
         self._holders: dict[str, Holder] = {}
@@ -101,15 +103,20 @@ class CpuPool:
         self._scene.fleet.add((self._own[n], cluster.server_name(n)) for n in servers)
         self._room.add_servers(len(servers), usable)
         self.relink(cluster)
-        self._calendar.note(self._calendar.entries)
+        self._note_entries(self._calendar.entries)
 
     def relink(self, cluster: Cluster) -> None:
         self._relinked, self.is_due = cluster, True
 
     def note_calendar(self, reservations: Iterable[Reservation]) -> None:
-        own = tuple(each.within(self._name, self._own) for each in reservations)
-        self._calendar.note(own)
+        self._note_entries(tuple(each.within(self._name, self._own) for each in reservations))
         self.loans.has_news = True
+
+    def _note_entries(self, entries: tuple[Reservation, ...]) -> None:
+        if entries or self._calendar.entries:
+            self._calendar.note(entries)
+            self.queue.kinds.doubt_all()
+            self.is_due = True
 
     def unlent(self) -> set[int]:
         return self.loans.unlent(self._calendar.entries)
@@ -135,7 +142,7 @@ class CpuPool:
             if name in self._holders or name in self.queue.names:
                 self._forget(name)
         else:
-            if self._calendar.marked(waiting) != self.queue.get(name):
+            if not self.queue.has(waiting):
                 self._forget(name)
                 self._add(waiting)
             self._next_s.pop(name, None)
@@ -157,7 +164,7 @@ class CpuPool:
         holder.started_s = placed.started_s
 
     def _add(self, request: Request) -> None:
-        self.queue.add(self._calendar.marked(request))
+        self.queue.add(request)
         self.is_due = True
 
     def run(self, request: Request, placement: Placement, started_s: float) -> None:
@@ -174,7 +181,6 @@ class CpuPool:
 
     def _forget(self, name: str) -> None:
         self.queue.discard(name)
-        self._calendar.forget(name)
         self._next_s.pop(name, None)
         self.loans.forget(name)
         if holder := self._holders.pop(name, None):
@@ -187,11 +193,7 @@ class CpuPool:
         self.is_due = True
 
     def decide(self, now_s: float) -> list[Start | Stop | Standing]:
-        for name in self._calendar.advance(now_s, self.queue.names):
-            self.is_due = True  # it may be beside another
-            if due := self.queue.get(name):
-                self.loans.forget(name)
-                self._add(due)
+        self._catch_up(now_s)
         for reservation, keeper in list(self._keepers.items()):
             keeper.request = self.queue.get(keeper.request.name) or keeper.request
             if _reservation(keeper.request) != reservation:
@@ -223,6 +225,14 @@ class CpuPool:
                 break
         return [*starts, *stops, *self._note_next(now_s)]
 
+    def _catch_up(self, now_s: float) -> None:
+        self._calendar.now_s = now_s
+        self.is_due |= self.queue.is_behind
+        for name in self.queue.catch_up(self.loans.waiting):
+            self.loans.forget(name)
+        if self._parts_turn_s <= now_s:
+            self.is_due, self._parts_turn_s = True, math.inf
+
     def _evict_for(self, request: Request, now_s: float) -> Iterator[Stop]:
         if not (request.reserved and self.loans.borrowers) or request.is_tentative:
             self.loans.forget(request.name)
@@ -245,6 +255,8 @@ class CpuPool:
             yield Stop(borrower.request.name, "reservation", request.name)
 
     def _parts(self, request: Request) -> list[Request]:
+        for part in request.beside:
+            self._parts_turn_s = min(self._parts_turn_s, self._calendar.next_turn_s(part))
         return [request, *map(self._calendar.marked, request.beside)]
 
     def _find(self, request: Request, now_s: float) -> dict[str, list[int]] | None:
@@ -316,7 +328,7 @@ class CpuPool:
         if not request.avoid:
             return [excluded, request.closed]
         avoided = excluded.union(self._own[n] for n in request.avoid if n in self._own)
-        has_others = self._room.usable_but(avoided | request.closed) >= request.servers
+        has_others = self._room.usable_but(request.closed | avoided) >= request.servers
         return [avoided if has_others else excluded, request.closed]
 
     def _is_shut_out(self, request: Request) -> bool:

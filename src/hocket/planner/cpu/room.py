@@ -16,6 +16,8 @@ from numpy.typing import NDArray
 
 from hocket.model.job import Request
 from hocket.model.resources import SEATS, Amount, ServerSize
+from hocket.model.server_set import NONE, ServerSet
+from hocket.planner.masks import flags_of
 
 BLOCK = 1024
 KINDS_KEPT = 8192
@@ -89,12 +91,12 @@ class Room:
         self._usable[server] = usable
         self._note_release([server // BLOCK])
 
-    def usable_but(self, servers: Collection[int]) -> int:
-        return int(np.count_nonzero(self._usable) - np.count_nonzero(self._usable[list(servers)]))
+    def usable_but(self, servers: ServerSet) -> int:
+        return int(np.count_nonzero(self._usable & ~flags_of(servers, len(self._usable))))
 
     def could_hold(self, requests: Iterable[Request]) -> bool:
         """All at once, if the usable servers were empty and as small as the smallest."""
-        return self.servers_for(requests) <= self.usable_but(())
+        return self.servers_for(requests) <= self.usable_but(NONE)
 
     def servers_for(self, requests: Iterable[Request]) -> int:
         """The fewest such servers that hold them all, or else more than there are."""
@@ -102,7 +104,7 @@ class Room:
         for each in (it for it, index in self._sizes.items() if index in in_use):
             size = size.capped(each.cores, each.memory_gib)
         jobs = [(it.servers, it.cores, it.memory_gib) for it in requests]
-        counts = range(self.usable_but(()) + 1)
+        counts = range(self.usable_but(NONE) + 1)
         return bisect_left(counts, True, key=lambda count: size.fit_side_by_side(count, jobs))
 
     def find_all(self, jobs: Sequence[tuple[Request, Barred]]) -> dict[str, list[int]] | None:

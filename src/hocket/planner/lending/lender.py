@@ -19,9 +19,11 @@ from hocket.planner.job import Job
 from hocket.planner.lending.borrowers import Borrowers
 from hocket.planner.lending.by_rack import ByRack
 from hocket.planner.lending.graces import Graces, Slack
+from hocket.planner.masks import all_of
 from hocket.planner.placement.choosing import in_whole_segments, tightest_racks
 from hocket.planner.queueing.calendar import Calendar
-from hocket.planner.queueing.queue import Queue
+from hocket.planner.queueing.kinds import Kinds, Marks
+from hocket.planner.queueing.queue import Line, Queue
 from hocket.planner.slots import Slots, as_array
 
 DEPTH = 30  # borrowers of each line that are considered
@@ -31,25 +33,13 @@ STARTS_PER_CALL = 8
 class _Queue(Queue):
     """Borrowers that are barred in different ways have different lines, so that none is hidden."""
 
-    def __init__(self) -> None:
-        super().__init__()
-        self._bars: dict[str, str] = {}  # by job
+    def _with(self, marks: Marks, request: Request) -> Request:
+        return request
 
-    def add_barred(self, request: Request, closed: frozenset[int], unfit: frozenset[int]) -> None:
-        self.discard(request.name)
-        self._bars[request.name] = (
-            f"{hash(closed)} {len(unfit)} {int(request.grace_s).bit_length()}"
-        )
-        self.add(request)
-
-    def discard(self, name: str) -> None:
-        if name in self.names:
-            super().discard(name)
-            del self._bars[name]
-
-    def line_of(self, request: Request) -> tuple[int, int, str]:
-        priority, size, kind = super().line_of(request)
-        return priority, size, f"{kind} {self._bars[request.name]}"
+    def _line_by(self, marks: Marks, request: Request) -> Line:
+        priority, size, rest = self.line_of(request)
+        bars = marks.closed, len(marks.too_small), int(request.grace_s).bit_length()
+        return priority, size, (rest, bars)
 
 
 class Lender:
@@ -57,7 +47,7 @@ class Lender:
 
     def __init__(self, slots: Slots, calendar: Calendar, scene: fit.Scene) -> None:
         self._slots, self._calendar, self._scene = slots, calendar, scene
-        self.borrowers, self.queue = Borrowers(slots), _Queue()
+        self.borrowers, self.queue = Borrowers(slots), _Queue(Kinds(calendar, scene))
         self.busy = False
         self.limits: dict[str, int] = {}  # by tenant, the most accelerators that it may borrow
         self.lent_elsewhere: Mapping[str, int] = {}  # likewise, what it has in other pools
@@ -91,12 +81,11 @@ class Lender:
         if request and placed:
             self._follow_running(request, placed)
         elif view.waiting:
-            self.enqueue(view.waiting)
+            self.queue.add(view.waiting)
 
-    def enqueue(self, request: Request) -> None:
-        """Also once the calendar closes other servers to a job that waits."""
-        unfit = fit.barred(request, self._scene, "equipment")
-        self.queue.add_barred(request, self._calendar.marked(request).closed, unfit)
+    def catch_up(self) -> None:
+        """See `Queue.catch_up`."""
+        self.queue.catch_up()
 
     def _follow_running(self, request: Request, placed: Placed) -> None:
         if (job := self.borrowers.running.get(request.name)) is None:
@@ -184,7 +173,7 @@ class Lender:
     def _open_to(self, request: Request) -> Flags:
         """By server."""
         is_open = np.ones(len(self._slots.rack_of), np.bool_)
-        closed = fit.barred(request, self._scene, "equipment")
+        closed = all_of(fit.bars(request, self._scene, "equipment"))
         is_open[as_array(self._slots.avoided(replace(request, too_small=closed)))] = False
         is_open[as_array(self.unlent)] = False
         if self._calendar.entries:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hocket.model.server_set import ServerSet
 from hocket.planner.compiled import Flags, Floats, Ints
 from hocket.planner.lending.borrowers import NOBODY, Borrowers
 from hocket.planner.lending.by_rack import ByRack
@@ -67,7 +68,7 @@ class Sparer:
         costs_s = self._borrowers.costs_s(now_s)
         return self._borrowers.cheapest_slots(server, accelerators, costs_s)[0]
 
-    def has_vacant_server_but(self, servers: frozenset[int]) -> bool:
+    def has_vacant_server_but(self, servers: ServerSet) -> bool:
         vacant = self._borrowers.vacant()
         vacant[as_array(servers)] = False
         return bool(vacant.any())

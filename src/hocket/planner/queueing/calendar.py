@@ -2,14 +2,12 @@
 
 At any moment it *closes* some servers to a job, which then count as if the job excluded them. That
 changes only when a reservation begins or ends, or comes too near for the job to be gone in time.
-The stretches in between are the job's *phases*. Each job is looked at again when its phase ends.
+The stretches in between are the job's *phases*. `kinds` follows those for all jobs.
 """
 
-import heapq
 import math
-from bisect import bisect_left
-from collections.abc import Iterable, Iterator
-from itertools import pairwise
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,63 +15,57 @@ from msgspec.structs import replace
 from hocket.model import fit
 from hocket.model.calendar import Reservation, own_of
 from hocket.model.job import Request
+from hocket.model.server_set import NONE, ServerSet
+from hocket.planner.masks import all_of
 
 DECIDING_S = 5.0  # for a start to reach the log, where it is judged again
-OUTDATED_KEPT = 256  # looks
+ANSWERS_KEPT = 4096
+
+_Moment = tuple[float, float]  # a date, and how far ahead the clock is that goes by it
 
 
 class Phase(NamedTuple):
     since_s: float
     until_s: float
-    closed: frozenset[int]
+    closed: ServerSet
     closes_s: float  # when further servers are closed to the job
 
 
 class Calendar:
     def __init__(self, scene: fit.Scene, min_run_s: float) -> None:
         self._scene, self._min_run_s = scene, min_run_s
-        self.entries: tuple[Reservation, ...] = ()
-        self._looks: list[tuple[float, str]] = []  # a heap of `_look_s`, some outdated
-        self._look_s: dict[str, float] = {}  # by job, when its phase ends
-        self._is_stale = False  # every job must be looked at again
         self.now_s = -math.inf
+        self._closed: dict[object, ServerSet] = {}  # see `closed_to`
+        self.note(())
 
     def note(self, entries: tuple[Reservation, ...]) -> None:
         """Also when servers have been added."""
-        self._is_stale |= bool(entries or self.entries)
-        self.entries, self._looks, self._look_s = entries, [], {}
+        self._closed.clear()  # for a copy of this calendar, which keeps the old entries
+        self.entries, self._closed = entries, {}
+        self._starts = _in_order((it.start_s, it) for it in entries)
+        self._ends = _in_order((it.end_s, it) for it in entries)
+        # Another pool's entries have no servers here.
+        self._closings = _in_order((it.start_s, it) for it in entries if it.servers != "")
 
-    def forget(self, name: str) -> None:
-        self._look_s.pop(name, None)
-        if len(self._looks) > 2 * len(self._look_s) + OUTDATED_KEPT:
-            self._looks = sorted((at_s, job) for job, at_s in self._look_s.items())
+    def kind_of(self, request: Request) -> object:
+        """Jobs for which this is the same have the same phases, whatever is entered later."""
+        if not request.reservation:
+            return self.lead_s(request), request.borrow
+        meant = tuple(it.first_job for it in self.entries if it.is_meant_by(request))
+        whose = request.reservation, meant, request.tenant, request.user
+        return self.lead_s(request), request.borrow, whose
 
-    def advance(self, now_s: float, everybody: Iterable[str]) -> list[str]:
-        """The jobs whose phase has ended, or all of them if the calendar has changed."""
-        names = list(everybody) if self._is_stale else []
-        self.now_s, self._is_stale = now_s, False
-        while self._looks and self._looks[0][0] <= self.now_s:
-            at_s, name = heapq.heappop(self._looks)
-            if self._look_s.get(name) == at_s:
-                del self._look_s[name]
-                names.append(name)
-        return names
+    def is_reserved(self, request: Request) -> bool:
+        return bool(request.reservation and own_of(request, self.entries, self.now_s))
 
     def marked(self, request: Request) -> Request:
-        """The request as it stands now. `advance` names the job once that is out of date."""
-        if not (self.entries or request.closed or request.reserved):
-            return request
-        name, now_s = request.name, self.now_s
-        next_s = min((at_s for at_s in self._turns_s(request) if at_s > now_s), default=None)
-        if next_s is not None and self._look_s.get(name) != next_s:
-            self._look_s[name] = next_s
-            heapq.heappush(self._looks, (next_s, name))
-        closed = self.closed_to(request, now_s)
-        reserved = own_of(request, self.entries, now_s) is not None
-        is_same = closed is request.closed or not (closed or request.closed)
-        if is_same and reserved == request.reserved:
-            return request
-        return replace(request, closed=closed, reserved=reserved)
+        """The request as it stands until its `next_turn_s`."""
+        closed = self.closed_to(request, self.now_s)
+        return replace(request, closed=closed, reserved=self.is_reserved(request))
+
+    def next_turn_s(self, request: Request) -> float:
+        """When its present phase ends."""
+        return self._turn_after_s(request, self.now_s) if self.entries else math.inf
 
     def narrowed(self, request: Request) -> Request:
         """With only those sizes of its range that end as timely as the largest."""
@@ -88,26 +80,54 @@ class Calendar:
 
     def phases(self, request: Request, now_s: float) -> Iterator[Phase]:
         """From the present one on."""
-        lead_s = self.lead_s(request)
-        here = (it for it in self.entries if it.servers != "")  # another pool's have none
-        closings_s = [it.start_s - lead_s - ahead for it in here for ahead in it.clocks_s]
-        turns_s = sorted({at_s for at_s in self._turns_s(request) if at_s > now_s})
-        for since_s, until_s in pairwise([now_s, *turns_s, math.inf]):
-            closes_s = min((at_s for at_s in closings_s if at_s > since_s), default=math.inf)
+        lead_s, since_s = self.lead_s(request), now_s
+        while since_s < math.inf:
+            until_s = self._turn_after_s(request, since_s)
+            closes_s = _first_after_s(self._closings, lead_s, since_s)
             yield Phase(since_s, until_s, self.closed_to(request, since_s), closes_s)
+            since_s = until_s
 
     def lead_s(self, request: Request) -> float:
         """So long before an entry begins, its servers are closed to the job."""
         return request.least.stay_s(self._min_run_s) + DECIDING_S
 
-    def _turns_s(self, request: Request) -> Iterator[float]:
-        lead_s = self.lead_s(request)
-        for each in self.entries:
-            for ahead_s in each.clocks_s:
-                yield from (each.start_s - lead_s - ahead_s, each.end_s - ahead_s)
-                if each.name == request.reservation:
-                    yield each.start_s - ahead_s
+    def _turn_after_s(self, request: Request, at_s: float) -> float:
+        turn_s = min(
+            _first_after_s(self._starts, self.lead_s(request), at_s),
+            _first_after_s(self._ends, 0.0, at_s),
+        )
+        if not request.reservation:
+            return turn_s
+        own = _in_order((it.start_s, it) for it in self.entries if it.name == request.reservation)
+        return min(turn_s, _first_after_s(own, 0.0, at_s))
 
-    def closed_to(self, request: Request, at_s: float) -> frozenset[int]:
-        scene = self._scene._replace(calendar=self.entries, now_s=at_s, stay_s=self.lead_s(request))
-        return fit.barred(request, scene, "calendar")
+    def closed_to(self, request: Request, at_s: float) -> ServerSet:
+        """`fit` is asked once for all jobs to which the same entries are near, and not yet over."""
+        if not self.entries:
+            return NONE
+        lead_s = self.lead_s(request)
+        near = bisect_left(self._starts, True, key=lambda it: it[0] - lead_s > at_s + it[1])
+        over = bisect_left(self._ends, True, key=lambda it: it[0] > at_s + it[1])
+        own = own_of(request, self.entries, at_s) if request.reservation else None
+        key = near, over, request.borrow, own and (own.name, at_s)
+        if (closed := self._closed.get(key)) is None:
+            if len(self._closed) >= ANSWERS_KEPT:
+                self._closed.clear()
+            scene = self._scene._replace(calendar=self.entries, now_s=at_s, stay_s=lead_s)
+            closed = self._closed[key] = all_of(fit.bars(request, scene, "calendar"))
+        return closed
+
+
+def _in_order(dates_s: Iterator[tuple[float, Reservation]]) -> list[_Moment]:
+    moments = ((at_s, ahead_s) for at_s, entry in dates_s for ahead_s in entry.clocks_s)
+    return sorted(moments, key=lambda it: it[0] - it[1])
+
+
+def _first_after_s(moments: list[_Moment], lead_s: float, after_s: float) -> float:
+    """Of the times that are so long before these moments."""
+
+    def time_s(moment: _Moment) -> float:
+        return moment[0] - lead_s - moment[1]
+
+    place = bisect_right(moments, after_s, key=time_s)
+    return time_s(moments[place]) if place < len(moments) else math.inf

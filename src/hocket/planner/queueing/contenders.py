@@ -12,10 +12,14 @@ others are being stopped holds back none, since its servers are kept for it.
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 
 from msgspec.structs import replace
 
 from hocket.model.job import Request
+from hocket.model.server_set import NONE
+from hocket.planner.compiled import Flags
+from hocket.planner.masks import flags_of, where
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.slots import Slots
@@ -68,7 +72,7 @@ class _Backfill:
         self._slots, self._promises, self._now_s = slots, promises, now_s
         self._calendar, self._claimed = calendar, 0
         self.sure_s: float | None = None  # when the first job that lacks room will have it
-        self._awaited = frozenset[int]()  # all servers but those that it leaves, if it leaves any
+        self._awaited = NONE  # all servers but those that it leaves, if it leaves any
 
     def would_delay(self, job: Request, sure_s: float | None) -> bool:
         if sure_s is None:
@@ -80,24 +84,24 @@ class _Backfill:
         if self.sure_s is None:
             if not _has_room(job, self._claimed, slots):
                 self.sure_s = self._promises.sure_s(job, self._now_s)
-                if left := self._left_by(job, self.sure_s):
-                    self._awaited = frozenset(range(len(slots.rack_of))) - left
+                if (left := self._left_by(job, self.sure_s)).any():
+                    self._awaited = where(~left)
         elif self.would_delay(job, self.sure_s):
             if not (awaited := self._awaited):
                 return []
-            aside = replace(job, closed=awaited if job.closed <= awaited else awaited | job.closed)
+            aside = replace(job, closed=awaited | job.closed)
             return [aside] if slots.has_room_for(aside.least) else []
         self._claimed += job.accelerators
         return [job]
 
-    def _left_by(self, job: Request, sure_s: float) -> frozenset[int]:
+    def _left_by(self, job: Request, sure_s: float) -> Flags:
         """The servers that it excludes, and those that another entry closes until it has room."""
-        left = frozenset[int]()
-        if job.exclude or job.too_small:
-            left = self._slots.barred(job) - job.closed
+        flags = partial(flags_of, count=len(self._slots.rack_of))
+        closed = flags(job.closed)
+        left = flags(self._slots.barred(job)) & ~closed
         if len(self._calendar.entries) > 1 and sure_s < math.inf:
             brief = self._calendar.closed_to(replace(job, time_limit_s=1.0), self._now_s)
-            left |= (job.closed - brief) & self._calendar.closed_to(job, sure_s)
+            left |= closed & ~flags(brief) & flags(self._calendar.closed_to(job, sure_s))
         return left
 
 
@@ -109,5 +113,5 @@ def _has_room(job: Request, claimed: int, slots: Slots) -> bool:
     """Once the jobs ahead of it have taken so many accelerators."""
     if not claimed or job.accelerators < slots.width:
         return slots.has_room_for(job)
-    idle = slots.most_for(job, slots.idle_counts_but(slots.barred(job)))
+    idle = slots.room_for(job)
     return slots.servers_for(job.accelerators) + math.ceil(claimed / slots.width) <= idle

@@ -2,20 +2,26 @@
 
 They are kept in *lines* of jobs that differ only in their place, so that the few at the front of
 each line stand for a queue of any length. Under fair share each user has lines of their own.
+
+A job's line depends on its marks: see `kinds`. When many change at once, a bounded number of jobs
+move in each round. A job that is read has its present marks, whichever line it is still in.
 """
 
 import heapq
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Iterator
-from itertools import count
+from collections.abc import Collection, Container, Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import count, islice
 
 from hocket.model.job import Request
+from hocket.planner.queueing.kinds import JOBS_A_ROUND, Kinds, Marks
 
 LONGEST_FRONT = 4096  # jobs
+EDITS_IN_PLACE = 64  # of a line between two readings; after more it is sorted anew
 
 _Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arrival, and name
-_Line = tuple[int, int, str]  # a priority, a size, and any segment and tenant with a quota
+Line = tuple[int, int, object]  # a priority, a size, and whatever else sets its jobs apart
 User = tuple[str, str]  # a tenant, and a user's name
 EVERYBODY: User = "", ""
 
@@ -24,14 +30,57 @@ def user_of(request: Request) -> User:
     return request.tenant, request.user
 
 
+@dataclass(eq=False, slots=True)
+class _Line:
+    user: User
+    key: Line
+    places: dict[str, _Place] = field(default_factory=dict)
+    _sorted: list[_Place] | None = None
+    _edits: int = 0
+
+    def in_order(self) -> list[_Place]:
+        if self._sorted is None:
+            self._sorted = sorted(self.places.values())
+        self._edits = 0
+        return self._sorted
+
+    def add(self, place: _Place) -> None:
+        self.places[place[-1]] = place
+        if (places := self._edited()) is not None:
+            insort(places, place)
+
+    def remove(self, place: _Place) -> None:
+        del self.places[place[-1]]
+        if (places := self._edited()) is not None:
+            del places[bisect_left(places, place)]
+
+    def _edited(self) -> list[_Place] | None:
+        """An edit in place moves the rest of the line."""
+        self._edits += 1
+        if self._edits > EDITS_IN_PLACE:
+            self._sorted = None
+        return self._sorted
+
+
+@dataclass(eq=False, slots=True)
+class _Waiting:
+    place: _Place
+    request: Request
+    marks: Marks
+    line: _Line
+
+
 class Queue:
-    def __init__(self) -> None:
-        self._jobs: dict[str, tuple[_Place, Request]] = {}
-        self._lines: dict[User, dict[_Line, list[_Place]]] = {}
+    def __init__(self, kinds: Kinds) -> None:
+        self.kinds = kinds
+        self._jobs: dict[str, _Waiting] = {}
+        self._lines: dict[User, dict[Line, _Line]] = {}
         self._fronts: dict[User, tuple[int, int, list[Request]]] = {}  # until the lines change
         self._is_split = False
         self._apart: Container[str] = ()
         self._arrivals = count()
+        self._astray: dict[str, None] = {}  # jobs that may belong in another line
+        self._remarked: dict[str, None] = {}  # since the last `catch_up`
         self.accelerators = 0  # that all of them ask for
         self.by_tenant = Counter[str]()  # the same
 
@@ -39,8 +88,13 @@ class Queue:
         return len(self._jobs)
 
     def __iter__(self) -> Iterator[Request]:
-        lines = (line for own in self._lines.values() for line in own.values())
-        return (self._jobs[place[-1]][1] for place in heapq.merge(*lines))
+        lines = (line.in_order() for own in self._lines.values() for line in own.values())
+        return (self._read(place[-1]) for place in heapq.merge(*lines))
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether `catch_up` has more to do."""
+        return bool(self._astray) or self.kinds.is_behind
 
     @property
     def users(self) -> Collection[User]:
@@ -51,55 +105,66 @@ class Queue:
         return self._jobs.keys()
 
     def place(self, request: Request) -> _Place:
-        return self._jobs[request.name][0]
+        return self._jobs[request.name].place
 
     def front(self, depth: int, most: int = LONGEST_FRONT, user: User = EVERYBODY) -> list[Request]:
         if self._fronts.get(user, ())[:2] != (depth, most):
             self._fronts[user] = depth, most, self._front(depth, most, self._lines.get(user, {}))
         return self._fronts[user][2]
 
-    def _front(self, depth: int, most: int, own: dict[_Line, list[_Place]]) -> list[Request]:
+    def _front(self, depth: int, most: int, own: dict[Line, _Line]) -> list[Request]:
         """The first jobs of every line, in order.
 
         Any user can open thousands of lines. Where the front would then be too long, lines that
         differ only in priority count as one, and each has an equal part of it.
         """
-        lines = list(own.values())
+        lines = [line.in_order() for line in own.values()]
         if sum(min(depth, len(line)) for line in lines) > most:
-            alike = defaultdict[tuple[int, str], list[_Place]](list)
-            for (_, size, tenant), line in own.items():
-                alike[size, tenant] += line[:depth]
+            alike = defaultdict[tuple[int, object], list[_Place]](list)
+            for (_, size, rest), line in zip(own, lines, strict=True):
+                alike[size, rest] += line[:depth]
             depth = max(1, most // len(alike))
             lines = [heapq.nsmallest(depth, places) for places in alike.values()]
         places = sorted(place for line in lines for place in line[:depth])
-        return [self._jobs[place[-1]][1] for place in places]
+        return [self._read(place[-1]) for place in places]
 
     def get(self, name: str) -> Request | None:
-        return self._jobs[name][1] if name in self._jobs else None
+        return self._read(name) if name in self._jobs else None
+
+    def has(self, request: Request) -> bool:
+        """Whether a job waits with this request, whatever its marks."""
+        job = self._jobs.get(request.name)
+        return job is not None and self._with(job.marks, request) == job.request
 
     def add(self, request: Request) -> None:
         """Or change a waiting job's request."""
         name = request.name
-        arrival = self._jobs[name][0][3] if name in self._jobs else next(self._arrivals)
+        arrival = self._jobs[name].place[3] if name in self._jobs else next(self._arrivals)
         self.discard(name)
         place = -request.priority, request.submit_s, request.number, arrival, name
-        self._jobs[name] = place, request
+        request = self._with(marks := self.kinds.add(request), request)
+        self._jobs[name] = _Waiting(place, request, marks, line := self._line_for(request, marks))
         self.accelerators += request.accelerators
         self.by_tenant[request.tenant] += request.accelerators
-        self._enter(place, request)
+        line.add(place)
 
     def discard(self, name: str) -> None:
-        if name in self._jobs:
-            place, request = self._jobs.pop(name)
-            self.accelerators -= request.accelerators
-            self.by_tenant[request.tenant] -= request.accelerators
-            own = self._lines[user := self._changed(request)]
-            line = own[key := self.line_of(request)]
-            del line[bisect_left(line, place)]
-            if not line:
-                del own[key]
-            if not own:
-                del self._lines[user]
+        if job := self._jobs.pop(name, None):
+            self.kinds.discard(name)
+            self.accelerators -= job.request.accelerators
+            self.by_tenant[job.request.tenant] -= job.request.accelerators
+            self._leave(job.line, job.place)
+
+    def catch_up(self, watched: Iterable[str] = ()) -> list[str]:
+        """Moves some jobs to their lines. Returns those that have new marks, with any of these."""
+        if self.kinds.is_behind:
+            self._astray.update(dict.fromkeys(self.kinds.take_changed()))
+            self._fronts.clear()
+            for name in watched:
+                self.get(name)
+        self._move_some()
+        remarked, self._remarked = self._remarked, {}
+        return list(filter(self._jobs.__contains__, remarked))
 
     def set_apart(self, tenants: Container[str]) -> None:
         """Give these lines of their own, so that jobs that wait for a quota hide no others."""
@@ -107,30 +172,54 @@ class Queue:
         self.split_by_user(self._is_split)
 
     def split_by_user(self, is_split: bool) -> None:
-        self._is_split, self._lines, self._fronts = is_split, {}, {}
-        for place, request in sorted(self._jobs.values(), key=lambda job: job[0]):
-            self._enter(place, request)
+        self._is_split = is_split
+        self._astray.update(dict.fromkeys(self._jobs))
+        self._move_some()
 
-    def _enter(self, place: _Place, request: Request) -> None:
-        own = self._lines.setdefault(self._changed(request), {})
-        insort(own.setdefault(self.line_of(request), []), place)
+    def _move_some(self) -> None:
+        for name in list(islice(self._astray, JOBS_A_ROUND)):
+            del self._astray[name]
+            if job := self._jobs.get(name):
+                old, job.line = job.line, self._line_for(self._read(name), job.marks)
+                if job.line is not old:
+                    job.line.add(job.place)
+                    self._leave(old, job.place)
 
-    def _changed(self, request: Request) -> User:
-        """Whose lines a job is in, whose front is now out of date."""
+    def _read(self, name: str) -> Request:
+        job, marks = self._jobs[name], self.kinds.marks(name)
+        if marks is not job.marks:
+            job.request, job.marks = self._with(marks, job.request), marks
+            self._remarked[name] = None
+            self._fronts.pop(job.line.user, None)
+        return job.request
+
+    def _line_for(self, request: Request, marks: Marks) -> _Line:
+        """The front of its user's lines is then out of date."""
         self._fronts.pop(user := user_of(request) if self._is_split else EVERYBODY, None)
-        return user
+        own, key = self._lines.setdefault(user, {}), self._line_by(marks, request)
+        return own.get(key) or own.setdefault(key, _Line(user, key))
 
-    def line_of(self, request: Request) -> _Line:
+    def _leave(self, line: _Line, place: _Place) -> None:
+        self._fronts.pop(line.user, None)
+        line.remove(place)
+        if not line.places:
+            del self._lines[line.user][line.key]
+            if not self._lines[line.user]:
+                del self._lines[line.user]
+
+    def _with(self, marks: Marks, request: Request) -> Request:
+        return marks.on(request)
+
+    def _line_by(self, marks: Marks, request: Request) -> Line:
+        return self.line_of(request)
+
+    def line_of(self, request: Request) -> Line:
         tenant = request.tenant if request.tenant in self._apart else ""
-        if request.segment > 1:
-            tenant += f" {request.segment}"
-        if request.closed or request.reserved:
-            tenant += f" {hash(request.closed)} {request.reserved}"
-        if request.min_accelerators:  # its least size says whether it could fit
-            tenant += f" to {request.accelerators.bit_length()}"
-        if request.exclude or request.too_small:
+        # The least size of a job with a range says whether it could fit.
+        largest = request.min_accelerators and request.accelerators.bit_length()
+        rest = tenant, request.segment, request.closed.mask, request.reserved, largest
+        if request.exclude or request.too_small.mask:
             # It may wait beside room, so it must hide only its user's like.
-            whose = f"{tenant} {request.owner} {len(request.too_small)}"
             size = -request.fewest.bit_length() if request.exclude else request.fewest
-            return 0, size, whose
-        return request.priority, request.fewest, tenant
+            return 0, size, (rest, request.owner, len(request.too_small))
+        return request.priority, request.fewest, rest

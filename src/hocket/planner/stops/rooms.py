@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 from hocket.model.job import Request
 from hocket.model.planning import JobView, RoomKept, Waiting
+from hocket.model.server_set import ServerSet
 from hocket.planner.planner import Job
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.promise import Promise, Promises
@@ -190,7 +191,7 @@ class Rooms:
                 self._slots.set_kept(server, server not in ceded)
             room.ceded = ceded
 
-    def avoided(self, job: Request) -> frozenset[int]:
+    def avoided(self, job: Request) -> ServerSet:
         return self._slots.avoided(job) | self._rooms[job.name].ceded
 
     def vacancies(self, job: Request) -> set[int]:

@@ -1,0 +1,173 @@
+"""A round's work follows the front of the queue and the change. It is counted, and never timed."""
+
+import builtins
+import random
+import tracemalloc
+
+import pytest
+
+from hocket.model import fit
+from hocket.model.calendar import Reservation
+from hocket.model.cluster import Cluster
+from hocket.model.job import Request
+from hocket.model.plan import Placement
+from hocket.model.planning import JobView, ServerView, SiteView, Start, UsageCounted
+from hocket.planner.policies import make_planner
+from hocket.planner.queueing import kinds, queue
+from hocket.scheduler.planning.planner_host import PlannerHost
+from hocket.scheduler.planning.planner_process import Round
+from tests.planner.views import adopted, queued, quota_of
+from tests.planner.work import counting, steps_of_rounds
+
+HOUR = 3600.0
+SOON = SiteView(calendar=(Reservation("soon", HOUR, 2 * HOUR, maintenance=True),))
+
+
+@pytest.fixture(autouse=True)
+def small_budgets(monkeypatch):
+    monkeypatch.setattr(kinds, "KINDS_A_ROUND", 50)
+    monkeypatch.setattr(kinds, "JOBS_A_ROUND", 200)
+    monkeypatch.setattr(queue, "JOBS_A_ROUND", 200)
+
+
+def site_with(jobs, policy="hocket", racks=4):
+    host = PlannerHost(policy)
+    facts = [ServerView(tuple(range(25 * racks)), cores=64, memory_gib=512.0), quota_of("busy", 8)]
+    facts.append(adopted(Request("0", 8, tenant="busy"), Placement((0,), tuple(range(8))), 0.0))
+    host.play(Round(Cluster.regular(racks, 25), [*facts, *map(queued, jobs)]))
+    steps_of_rounds(host._planner, 0.0)
+    return host._planner
+
+
+def busy(number, **fields):
+    usual = {"accelerators": 8, "tenant": "busy", "time_limit_s": 48 * HOUR}
+    return Request(str(number + 1), number=number + 1, **usual | fields)
+
+
+def short(name="short", **fields):
+    return queued(Request(name, 8, 1.0, time_limit_s=60.0, number=10**6, **fields))
+
+
+def started(decisions):
+    return [each.job for each in decisions if isinstance(each, Start)]
+
+
+JOBS = {
+    "alike": busy,
+    "each with its own limit": lambda n: busy(n, time_limit_s=48 * HOUR + n),
+    "each with its own memory": lambda n: busy(n, cores=4, memory_gib=16 + n / 1000),
+    "borrowers": lambda n: busy(n, accelerators=8000, borrow=True, time_limit_s=HOUR + n),
+    "CPU jobs": lambda n: busy(n, accelerators=0, servers=1000, time_limit_s=48 * HOUR + n),
+}
+CHANGES = {
+    "calendar": SOON,
+    "equipment": ServerView((3,), cores=1, memory_gib=1.0),
+    "fair share": SiteView(usage=UsageCounted(True, HOUR, HOUR, {}, {})),
+    "another quota": quota_of("other", 8),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("kind", JOBS)
+def test_no_change_makes_a_round_grow_with_the_queue(kind, change):
+    longest = []
+    for count in 300, 3000:
+        planner = site_with(map(JOBS[kind], range(count)))
+        steps, decisions = steps_of_rounds(planner, 1.0, CHANGES[change], short())
+        assert started(decisions) == ["short"]
+        longest.append(max(steps))
+    assert longest[1] < 1.5 * longest[0]
+
+
+@pytest.mark.parametrize("policy", ["hocket", "best-fit"])
+def test_a_job_behind_thousands_that_are_shut_out_starts_once_they_have_moved(policy):
+    never_fits = Request("first", 8 * 100, time_limit_s=60.0)
+    planner = site_with([], policy)
+    for request in never_fits, *(busy(n, tenant="default") for n in range(3000)):
+        planner.tell(queued(request))
+    planner.tell(short())
+    assert "short" in started(steps_of_rounds(planner, 1.0, SOON, JobView("first"))[1])
+    assert set(planner.trainings.running) == {"0", "short"}
+
+
+def test_changes_that_keep_coming_do_not_begin_the_work_anew():
+    planner = site_with([])
+    for number in range(1000):
+        planner.tell(queued(busy(number, tenant="default", time_limit_s=48 * HOUR + number)))
+    planner.tell(short())
+    decisions = []
+    for second in range(40):
+        planner.tell(SOON)
+        decisions += planner.decide(float(second))
+    assert started(decisions) == ["short"]
+
+
+def test_a_hall_that_goes_dark_is_not_compared_with_every_job(monkeypatch):
+    planner, scanned = site_with(busy(n, cores=4) for n in range(1000)), []
+
+    def counted_any(values, honest=any):
+        return honest(scanned.append(None) or value for value in values)
+
+    monkeypatch.setattr(builtins, "any", counted_any)
+    with counting() as work:
+        planner.tell(ServerView(tuple(range(1, 100)), False, 1.0, 64, 512.0, is_silent=True))
+    assert len(scanned) < 1000 and work.steps < 100 * 100
+
+
+@pytest.mark.parametrize("policy", ["hocket", "best-fit"])
+def test_exclusions_are_not_joined_with_the_servers_that_are_closed_or_silent(policy):
+    cluster = Cluster.regular(200, 25)
+    jobs = (busy(n, user=str(n), exclude=cluster.server_name(n)) for n in range(200))
+    planner = site_with(jobs, policy, racks=200)
+    silence = ServerView(tuple(range(2500, 5000)), False, 1.0, 64, 512.0, is_silent=True)
+    tracemalloc.start()
+    try:
+        decisions = steps_of_rounds(planner, 1.0, SOON, silence, short())[1]
+        most_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert started(decisions) == ["short"]
+    assert most_bytes < 200 * 5000 * 8, "a number for each job and server"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_kind_has_the_marks_that_each_of_its_jobs_would_have(seed):
+    draw, now_s, jobs = random.Random(seed), 0.0, {}
+    planner = make_planner("hocket", Cluster.regular(4, 5))
+    for number in range(150):
+        now_s += draw.choice((0, 1, 600))
+        if number % 15 == 0:
+            entries = tuple(_entry(draw, name, now_s, number) for name in draw.sample("abcde", 4))
+            planner.tell(SiteView(calendar=entries))
+        planner.tell(ServerView((draw.randrange(20),), cores=draw.choice((0, 2, 8))))
+        name = str(number)
+        jobs[name] = Request(
+            name,
+            8,
+            number=number,
+            time_limit_s=draw.choice((None, 60.0, 1800.0, 7200.0)),
+            tenant=draw.choice("xy"),
+            reservation=draw.choice((None, "a", "b")),
+            cores=draw.choice((0, 4)),
+        )
+        planner.tell(queued(jobs[name]))
+        planner.catch_up(now_s)
+        for job in draw.sample(list(jobs.values()), min(10, len(jobs))):
+            stay_s, marked = planner.calendar.lead_s(job), planner.queue.get(job.name)
+            scene = planner._scene._replace(calendar=entries, now_s=now_s, stay_s=stay_s)
+            assert set(marked.closed) == fit.barred(job, scene, "calendar")
+            assert set(marked.too_small) == fit.barred(job, scene, "equipment")
+
+
+def _entry(draw, name, now_s, first_job):
+    start_s, first = now_s + draw.randrange(-600, 6000), draw.randrange(15)
+    return Reservation(
+        name,
+        start_s,
+        start_s + draw.randrange(600, 3000),
+        draw.choice((None, f"{first}-{first + 4}", f"{first}")),
+        maintenance=draw.random() < 0.3,
+        tenants=("x",),
+        clocks_s=draw.choice(((0.0,), (0.0, 90.0), (-200.0, 0.0))),
+        first_job=first_job,
+    )
