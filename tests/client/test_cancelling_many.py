@@ -11,6 +11,11 @@ from hocket.model.job_control import Cancelled
 JOBS = [str(number) for number in range(1, 67)]
 
 
+@pytest.fixture(autouse=True)
+def small_requests(monkeypatch):
+    monkeypatch.setattr("hocket.client.several.MOST_CANCELLATIONS", 64)
+
+
 def test_those_that_are_cancelled_already_are_not_called_untried():
     client, answers = Mock(), []
     client.call.return_value = Cancelled({job: f"summary {job}" for job in JOBS[1:64]})

@@ -16,10 +16,13 @@ from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobIds, SiteFo
 from hocket.cli.output import AsJson, after_a_change, note, print_json, tell_of
 from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
-from hocket.client.several import by_sets, cancel_each, for_each
+from hocket.client.several import by_sets, cancel_each, candidates, for_each
 from hocket.model import routes, words
 from hocket.model.api import FINISHED, Done, Input, JobQuery, JobSummary, StateFilter
 from hocket.model.errors import HocketError
+from hocket.model.job_control import CandidateQuery
+
+_CANCELLED = "Job {} is cancelled."
 
 SomeJobs = Annotated[
     list[str] | None,
@@ -79,12 +82,15 @@ def cancel(
     query = _filters(jobs, state, name, user, tenant)
     with Client.for_site(site) as client:
         chosen = _to_cancel(client, query) if query else _followers_first(client, jobs or [])
-        for answer in cancel_each(client, chosen, state):
+        named = set(chosen)
+        for answer in cancel_each(client, chosen, state, brief=not as_json):
             with after_a_change():
                 if as_json:
                     print_json(answer)
+                elif isinstance(answer, str):
+                    click.echo(_CANCELLED.format(answer))
                 else:
-                    click.echo(_after_cancelling(answer, state, answer.job in chosen))
+                    click.echo(_after_cancelling(answer, state, answer.job in named))
 
 
 def hold(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -176,8 +182,8 @@ def _followers_first(client: Client, jobs: list[str]) -> list[str]:
     """Or one could start, since a job that it awaits has been cancelled."""
     if len(jobs) < 2:
         return jobs
-    held = client.all_jobs(JobQuery("held", limit=JOBS_A_PAGE))  # the newest first
-    places = {job.job: place for place, job in enumerate(held) if job.awaited}
+    held = candidates(client, CandidateQuery("held"))
+    places = {job.job: place for place, job in enumerate(held) if job.follows}
     return sorted(jobs, key=lambda job: places.get(re.split("[_+]", job)[0], float("inf")))
 
 
@@ -185,14 +191,17 @@ def _to_cancel(client: Client, query: JobQuery) -> list[str]:
     if not _reaches_others(query):
         query = replace(query, user=client.whoami().name)
     query = replace(query, state=query.state or "active")
-    if not (jobs := [job for job in client.all_jobs(query) if job.state not in FINISHED]):
+    asked = CandidateQuery(query.state or "active", query.user, query.tenant, query.name)
+    if not (found := candidates(client, asked)):
         note("No unfinished job matches.")
+    jobs = [it.summary for it in found if it.summary]
     for array in (job.job for job in jobs if job.array and query.name):
         for each in client.all_jobs(replace(query, array=array, name=None)):
             if each.name != query.name and each.state not in FINISHED:
                 advice = "give the array or its elements by number"
                 raise HocketError(f"job {each.job} has another name than its array; {advice}")
-    return list(dict.fromkeys(by_sets(client, jobs, bool(query.name)).values()))
+    names = by_sets(client, jobs, bool(query.name))
+    return list(dict.fromkeys(names.get(it.job, it.job) for it in found))
 
 
 def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str]:
@@ -217,7 +226,7 @@ def _after_cancelling(job: JobSummary, state: StateFilter | None, by_number: boo
     if is_whole_set and (job.cancelled or job.state == "cancelled"):
         return f"Set {job.job} is cancelled, with all of its parts that had not ended."
     if job.state == "cancelled":
-        return f"Job {job.job} is cancelled."
+        return _CANCELLED.format(job.job)
     if job.cancelled:
         return f"Job {job.job} is cancelled, and its processes are being stopped."
     if job.array and state:

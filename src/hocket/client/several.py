@@ -5,12 +5,15 @@ import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from hocket.client.client import Client
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.model import routes, words
 from hocket.model.api import JobSummary, StateFilter
+from hocket.model.arrays import id_order
 from hocket.model.errors import HocketError
-from hocket.model.job_control import MOST_CANCELLATIONS, Cancellations
+from hocket.model.job_control import MOST_CANCELLATIONS, Cancellations, Candidate, CandidateQuery
 from hocket.model.parts import split_label
 
 MOST_NAMED = 20
@@ -19,24 +22,29 @@ Answer = TypeVar("Answer")
 
 
 def cancel_each(
-    client: Client, jobs: Sequence[str], state: StateFilter | None = None, missing_ok: bool = False
-) -> Iterator[JobSummary]:
+    client: Client,
+    jobs: Sequence[str],
+    state: StateFilter | None = None,
+    missing_ok: bool = False,
+    brief: bool = False,
+) -> Iterator[JobSummary | str]:
     """As `for_each`, but many go in one request, where the parts of a set end in one entry. One
-    that is refused there is then sent alone.
+    that is refused there is then sent alone. With `brief`, one that has ended may be just named.
 
     The caller's own job, array or set goes last, since that ends the caller.
     """
     own = os.environ.get("HOCKET_JOB", "")
     last = [os.environ.get("HOCKET_SET") or own.partition("_")[0], own]
     jobs = sorted(jobs, key=lambda job: [split_label(job)[0] == it for it in last])
-    sent: dict[str, JobSummary | None] = {}
+    sent: dict[str, JobSummary | str | None] = {}
     places = itertools.count()
 
-    def cancel(job: str) -> JobSummary | None:
+    def cancel(job: str) -> JobSummary | str | None:
         if (place := next(places)) % MOST_CANCELLATIONS == 0 and len(jobs) > 1:
-            some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]))
+            some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]), brief)
             try:
-                sent.update(client.call(routes.CANCEL_SEVERAL, some).jobs)
+                answer = client.call(routes.CANCEL_SEVERAL, some)
+                sent.update(answer.jobs | {name: name for name in answer.ended})
             except Refused as refusal:
                 if isinstance(refusal, Unavailable):
                     raise
@@ -50,8 +58,16 @@ def cancel_each(
                 return None
             raise
 
-    answers: Iterator[JobSummary | None] = for_each(jobs, cancel, sent_ahead=sent)
+    answers: Iterator[JobSummary | str | None] = for_each(jobs, cancel, sent_ahead=sent)
     return filter(None, answers)
+
+
+def candidates(client: Client, query: CandidateQuery) -> list[Candidate]:
+    """The newest first."""
+    found = (page := client.call(routes.CANDIDATES, query)).jobs
+    while page.before is not None:
+        found += (page := client.call(routes.CANDIDATES, replace(query, before=page.before))).jobs
+    return sorted(found, key=lambda it: id_order(it.job), reverse=True)
 
 
 def by_sets(client: Client, chosen: Sequence[JobSummary], is_by_name: bool) -> dict[str, str]:

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from hocket.model.api import Input, JobSummary, StateFilter
 from hocket.model.spec import Line, Name, Priority, Program, TimeLimit
 
-MOST_CANCELLATIONS = 64
+MOST_CANCELLATIONS = 500
 
 
 class Cancellation(Input, frozen=True):
@@ -18,12 +18,40 @@ class Cancellation(Input, frozen=True):
 
 class Cancellations(Cancellation, frozen=True):
     jobs: Annotated[tuple[Name, ...], Meta(max_length=MOST_CANCELLATIONS)] = ()  # in this order
+    brief: bool = False  # a job that has then ended may be answered for by its name alone
 
 
 class Cancelled(Struct, frozen=True):
     """A job that is left out was refused, and is not cancelled. Cancel it alone to learn why."""
 
     jobs: dict[str, JobSummary]
+    ended: list[str] = []  # further jobs, each in the state `cancelled` and of no set or array
+
+
+class CandidateQuery(Input, frozen=True):
+    """As in a `JobQuery`, of unfinished jobs only."""
+
+    state: StateFilter = "active"
+    user: Name | None = None
+    tenant: Name | None = None
+    name: Line | None = None
+    before: Annotated[int, Meta(ge=1, le=2**62)] | None = None  # as the last page gave it
+
+
+class Candidate(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What it takes to cancel many jobs in the right order. An array stands for its elements."""
+
+    job: str
+    waits: bool = False
+    is_placed: bool = False
+    follows: bool = False  # it awaits another job
+    # Of a part of a set. Also of an array or element, if the wanted name tells them apart.
+    summary: JobSummary | None = None
+
+
+class Candidates(Struct, frozen=True):
+    jobs: list[Candidate]  # a page may be empty though more follow
+    before: int | None  # for the next page, if there is one
 
 
 class JobRelease(Input, frozen=True):

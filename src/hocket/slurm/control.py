@@ -10,13 +10,14 @@ from functools import partial
 from pathlib import Path
 
 from hocket.client import Client
-from hocket.client.several import by_sets, cancel_each, for_each
+from hocket.client.several import by_sets, cancel_each, candidates, for_each
 from hocket.gate.job_servers import listed
 from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, JobQuery, JobSummary, StateFilter
-from hocket.model.arrays import split_id
+from hocket.model.arrays import id_order, split_id
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
+from hocket.model.job_control import Candidate, CandidateQuery
 from hocket.slurm.binding import hosts_in
 from hocket.slurm.changes import change
 from hocket.slurm.environment import is_own_job
@@ -30,10 +31,14 @@ from hocket.slurm.selection import (
     has_jobs,
     job_ids,
     selected,
+    selected_briefly,
     states_named,
 )
 from hocket.slurm.show import CONFIG, KINDS, show
 from hocket.slurm.whole_arrays import change_all_of
+
+MOST_ASKED_ALONE = 200  # jobs
+WHOLE_VALUES = "user", "name"
 
 
 def scancel(arguments: Sequence[str]) -> int:
@@ -53,7 +58,9 @@ def scancel(arguments: Sequence[str]) -> int:
         )
         is_filtered = not options.keys().isdisjoint([*FILTERS, "me"])
         jobs = _chosen(client, options, words, only) if is_filtered else _named(client, words)
-        list(cancel_each(client, jobs, None if only == "active" else only, "quiet" in options))
+        list(
+            cancel_each(client, jobs, None if only == "active" else only, "quiet" in options, True)
+        )
     return 0
 
 
@@ -75,28 +82,44 @@ def _check_user(client: Client, user: str | None) -> None:
 
 
 def _named(client: Client, words: Sequence[str]) -> list[str]:
+    """With many, one list is quicker than a request for each."""
     if len(ids := job_ids(words)) == 1:
         return ids
-    return _in_order(ids, selected(client, {"jobs": ",".join(ids)}, JobQuery("active")))
+    listed = candidates(client, CandidateQuery()) if len(ids) > MOST_ASKED_ALONE else []
+    rest = dict.fromkeys(ids)
+    brief = [it for it in listed if it.job in rest and not it.summary]
+    for it in brief[1:]:  # others' jobs alone would be an error, and not merely be left out
+        del rest[it.job]
+    return _in_order(ids, selected(client, {"jobs": ",".join(rest)}, JobQuery("active")), brief)
 
 
-def _in_order(ids: Sequence[str], jobs: Sequence[JobSummary]) -> list[str]:
+def _in_order(
+    ids: Sequence[str], jobs: Sequence[JobSummary], brief: Sequence[Candidate]
+) -> list[str]:
     """The newest that wait come first, so that none starts because another was cancelled."""
-    named = [(it, job.state) for job in jobs for it in (job.job, job.label, array_id(job))]
-    waiting = {it for it, state in named if state in PENDING}
-    placed = {it for it, state in named if state not in PENDING}
-    age = {it: -place for place, (it, _) in enumerate(named)}
-    return sorted(ids, key=lambda it: (it not in waiting, it in placed, age.get(it, 1)))
+    named = [(it, job) for job in jobs for it in (job.job, job.label, array_id(job))]
+    waiting = {it for it, job in named if job.state in PENDING}
+    waiting.update(it.job for it in brief if it.waits)
+    placed = {it for it, job in named if job.state not in PENDING}
+    placed.update(it.job for it in brief if it.is_placed)
+    newest = {it.job: it.job for it in brief} | {it: job.job for it, job in named}
+    by_age = sorted(ids, key=lambda it: id_order(newest[it]) if it in newest else (), reverse=True)
+    return sorted(by_age, key=lambda it: (it not in waiting, it in placed))
+
+
+def _scoped(options: Options, words: Sequence[str]) -> Options:
+    """Even an operator's filters choose only their own jobs, unless they name a user or a job."""
+    return options | (
+        {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
+    )
 
 
 def _selected(client: Client, options: Options, words: Sequence[str]) -> list[JobSummary]:
-    """Even an operator's filters choose only their own jobs, unless they name a user or a job."""
-    scope = {"jobs": ",".join(words)} if words else {} if "user" in options else {"me": ""}
-    return selected(client, options | scope, JobQuery("active"), ["user", "name"])
+    return selected(client, _scoped(options, words), JobQuery("active"), WHOLE_VALUES)
 
 
 def _chosen(client: Client, options: Options, words: Sequence[str], only: StateFilter) -> list[str]:
-    jobs = _selected(client, options, words)
+    jobs, brief = selected_briefly(client, _scoped(options, words), WHOLE_VALUES)
     ids = list(by_sets(client, jobs, "name" in options).values())
     chosen, arrays = set(ids), {array_id(job) for job in jobs if array_id(job) != job.job}
     whole = {
@@ -108,7 +131,7 @@ def _chosen(client: Client, options: Options, words: Sequence[str], only: StateF
         )
     }
     ids = list(dict.fromkeys(it if (it := split_id(job)[0]) in whole else job for job in ids))
-    return _in_order(ids, jobs)
+    return _in_order([*ids, *(it.job for it in brief)], jobs, brief)
 
 
 def scontrol(arguments: Sequence[str]) -> int:

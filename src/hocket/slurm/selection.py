@@ -3,17 +3,19 @@
 import getpass
 import os
 import re
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import groupby, product
 
 from msgspec.structs import replace
 
 from hocket.client import Client, Refused
+from hocket.client.several import candidates
 from hocket.model import hostlist, routes
 from hocket.model.api import PENDING, STATES_NAMED, JobDetail, JobQuery, JobSummary
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.errors import HocketError, complain
+from hocket.model.job_control import Candidate, CandidateQuery
 from hocket.model.listings import RowQuery
 from hocket.slurm import job_words
 from hocket.slurm.environment import job_named
@@ -74,12 +76,42 @@ def selected(
 
     The filters named in `whole` have one value, which may hold a comma.
     """
-    query = replace(query, limit=JOBS_A_PAGE)
-    wanted = _wanted(client, options, whole)
+    return _selected(
+        client, options, replace(query, limit=JOBS_A_PAGE), _wanted(client, options, whole)
+    )
+
+
+def selected_briefly(
+    client: Client, options: Options, whole: Collection[str]
+) -> tuple[list[JobSummary], list[Candidate]]:
+    """Likewise of unfinished jobs. Those of which nothing more need be known come as candidates."""
+    wanted, query = _wanted(client, options, whole), JobQuery("active", limit=JOBS_A_PAGE)
+    is_pending = wanted.get("states") == ["PENDING"]
+    if wanted.keys() - {"user", "name", "account", *["states"] * is_pending}:
+        return _selected(client, options, query, wanted), []
+    anyone: list[str | None] = [None]
+    found: dict[str, Candidate] = {}
+    for user, tenant, name in product(
+        *(wanted.get(it, anyone) for it in ("user", "account", "name"))
+    ):
+        asked = CandidateQuery("pending" if is_pending else "active", user, tenant, name)
+        found |= {it.job: it for it in candidates(client, asked)}
+    shown = (it.summary for it in found.values() if it.summary)
+    jobs = _sifted((each for job in shown for each in _elements(client, job, query)), query, wanted)
+    return jobs, [it for it in found.values() if not it.summary]
+
+
+def _selected(
+    client: Client, options: Options, query: JobQuery, wanted: Mapping[str, list[str]]
+) -> list[JobSummary]:
     if "jobs" in wanted:
-        found = _with_ids(client, job_ids([options["jobs"]]), query)
-    else:
-        found = _listed(client, wanted.get("user"), wanted.get("name"), query)
+        return _sifted(_with_ids(client, job_ids([options["jobs"]]), query), query, wanted)
+    return _sifted(_listed(client, wanted.get("user"), wanted.get("name"), query), query, wanted)
+
+
+def _sifted(
+    found: Iterable[JobSummary], query: JobQuery, wanted: Mapping[str, list[str]]
+) -> list[JobSummary]:
     jobs = {
         job.job: job
         for job in found

@@ -32,9 +32,8 @@ from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents import sessions
-from hocket.scheduler.api import jobs as api_jobs
+from hocket.scheduler.api import cancelling, shares
 from hocket.scheduler.api import server as api_server
-from hocket.scheduler.api import shares
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.history import recall
 from hocket.scheduler.replication import compaction
@@ -149,15 +148,16 @@ def test_many_jobs_are_cancelled_in_few_requests_but_not_anothers(served, state)
     ("step", "code", "refused", "answer"),
     [
         ((recall, "find"), "unavailable", 1, "unavailable"),
-        ((api_jobs, "_write_cancellation"), "unavailable", 2, "unavailable"),
-        ((api_jobs, "_write_cancellation"), "store_full", 2, "store_full"),
-        ((api_jobs, "_write_cancellation"), "unavailable", 1, "unknown"),
+        ((cancelling, "_write_cancellation"), "unavailable", 2, "unavailable"),
+        ((cancelling, "_write_cancellation"), "store_full", 2, "store_full"),
+        ((cancelling, "_write_cancellation"), "unavailable", 1, "unknown"),
     ],
     ids=["no history", "no leader", "full store", "midway"],
 )
 def test_an_outage_fails_the_cancelling_of_several(served, step, code, refused, answer) -> None:
     alice, real = served.client("alice"), getattr(*step)
-    jobs = [alice.submit(JobSpec(("train",), hold=True)).job for _ in range(2)]
+    array = alice.submit(JobSpec(("train",), hold=True, array="0-1")).job
+    jobs = [f"{array}_0", f"{array}_1"]  # each of which must be looked up, and takes a command
     refusals = [commands.Refused(code, "no way to the log")] * refused
 
     async def refuse_at_first(*arguments):

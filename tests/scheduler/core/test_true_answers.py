@@ -15,7 +15,8 @@ from hocket.model.messages import Exit
 from hocket.model.planning import RoomKept
 from hocket.model.resources import Machine
 from hocket.scheduler.api import jobs
-from hocket.scheduler.api.jobs import cancel, detail
+from hocket.scheduler.api.cancelling import cancel
+from hocket.scheduler.api.jobs import detail
 from hocket.scheduler.core.jobs import job_control
 from hocket.scheduler.core.jobs.history import KEPT_S
 from hocket.scheduler.core.state import elements

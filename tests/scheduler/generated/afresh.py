@@ -6,7 +6,7 @@ from hocket.model import api
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.topology import UP
 from hocket.scheduler.api import server_views
-from hocket.scheduler.api.job_lists import _matches
+from hocket.scheduler.api.job_lists import matches
 from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.calendar.choosing import servers_of
 from hocket.scheduler.core.state import elements
@@ -64,7 +64,7 @@ def jobs(state, query):
         return not job.is_element or bool(query.name and array and array.spec.name != query.name)
 
     own = (job for job in state.jobs.values() if query.user in (None, job.user))
-    found = [summary(state, job) for job in own if is_listed(job) and _matches(state, query, job)]
+    found = [summary(state, job) for job in own if is_listed(job) and matches(state, query, job)]
     return sorted(found, key=lambda job: id_order(job.job), reverse=True)
 
 

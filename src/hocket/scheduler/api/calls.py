@@ -1,5 +1,6 @@
 """A request once it is authenticated and decoded, and the table of who handles which route."""
 
+import asyncio
 import re
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -39,6 +40,11 @@ class Services:
     @cached_property
     def indexes(self) -> Indexes:
         return Indexes(self.replica)
+
+    @cached_property
+    def waves(self) -> asyncio.Semaphore:
+        """Of `cancelling`, whoever sends them: one is applied while the next is on its way."""
+        return asyncio.Semaphore(2)
 
 
 @dataclass(frozen=True)

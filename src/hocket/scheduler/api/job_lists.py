@@ -4,6 +4,7 @@ import asyncio
 from bisect import bisect_left
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from itertools import islice
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -29,7 +30,7 @@ handlers = Handlers()
 
 @handlers.of(routes.JOBS)
 async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
-    query = replace(call.input, user=_whose(call, call.input.user))
+    query = replace(call.input, user=whose(call, call.input.user))
     state = await call.replica.read()
     uses = call.replica.uses
     if query.idle:
@@ -51,7 +52,7 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     return api.JobList(shown, more=len(recent) > query.limit)
 
 
-def _whose(call: Call[api.JobQuery] | Call[RowQuery], asked: str | None) -> str | None:
+def whose(call: Call[Any], asked: str | None) -> str | None:
     user = asked if call.is_operator else call.caller.name
     if asked not in (None, user):
         raise Refused("forbidden", "only an operator sees other users' jobs")
@@ -64,7 +65,7 @@ async def list_rows(call: Call[RowQuery]) -> JobRows:
     query, rows, found = call.input, call.indexes.rows, list[JobRow]()
     if query.server is not None or not call.caller.is_person:
         return JobRows(await _rows_on_a_server(call), None)
-    user, kinds = _whose(call, query.user), kinds_in("pending" if query.pending else "active")
+    user, kinds = whose(call, query.user), kinds_in("pending" if query.pending else "active")
     state = await call.replica.read()
     rows.renew_some(0)  # so that it keeps those that are made here
     if query.job is not None:
@@ -93,7 +94,7 @@ async def _rows_on_a_server(call: Call[RowQuery]) -> list[JobRow]:
     if not caller.is_person and query.server != caller.number:
         advice = "name it, as in `squeue -w $SLURMD_NODENAME`"
         raise Refused("forbidden", f"a hook sees only its own server's running jobs; {advice}")
-    user = _whose(call, query.user) if caller.is_person else query.user
+    user = whose(call, query.user) if caller.is_person else query.user
     state = await call.replica.read()
     tasks = state.servers[call.server_named(str(query.server))].tasks
     jobs = filter(None, map(state.jobs.get, sorted({it.job for it in tasks}, key=id_order)[::-1]))
@@ -119,7 +120,7 @@ async def _idle(state: State, query: api.JobQuery, uses: JobUses) -> list[api.Jo
         if not job or query.key not in (None, job.key):
             return None
         is_in_array = query.array is None or job_id.startswith(f"{query.array}_")
-        return job if is_in_array and _matches(state, query, job) else None
+        return job if is_in_array and matches(state, query, job) else None
 
     newest_first = sorted(uses.idle, key=id_order, reverse=True)
     return await _first(state, newest_first, listed, query.limit, query.nodes)
@@ -159,7 +160,7 @@ async def _jobs(index: Jobs, query: api.JobQuery) -> list[api.JobSummary]:
 
     async def first(jobs: Iterable[Job], limit: int) -> list[api.JobSummary]:
         def listed(job: Job) -> Job | None:
-            return job if _matches(state, query, job) else None
+            return job if matches(state, query, job) else None
 
         return await _first(state := index.state, jobs, listed, limit, query.nodes)
 
@@ -201,7 +202,7 @@ async def _elements(state: State, query: api.JobQuery, array: Job) -> list[api.J
             job = elements.known(state, job_id)
         else:
             job = elements.unmade_of(array, job_id) if array.is_finished else None
-        return summary(state, job, query.nodes) if job and _matches(state, query, job) else None
+        return summary(state, job, query.nodes) if job and matches(state, query, job) else None
 
     def listed(indices: Iterable[int]) -> Iterator[api.JobSummary]:
         progress = state.jobs.get(array.id, array).progress
@@ -262,7 +263,7 @@ def _made_by(state: State, user: str | None, key: str) -> Iterable[Job]:
     return map(state.job, sorted(filter(None, found), key=int, reverse=True))
 
 
-def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
+def matches(state: State, query: api.JobQuery, job: Job) -> bool:
     return (
         query.user in (None, job.user)
         and _is_in(state, query.state, job)

@@ -1,21 +1,16 @@
 """The routes about jobs."""
 
 import asyncio
-from collections import defaultdict
 from typing import Literal
 
 from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
-from hocket.model.arrays import split_id
 from hocket.model.batch import LOST_SCRIPT, Script, only_serves
 from hocket.model.calendar import own_of
 from hocket.model.flow_settings import job_factor
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import (
-    Cancellation,
-    Cancellations,
-    Cancelled,
     JobChange,
     JobRelease,
     JobUpdate,
@@ -43,7 +38,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.totals import Outage
-from hocket.scheduler.history import recall, summaries
+from hocket.scheduler.history import recall
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import RECONNECTING_S, now_s
 
@@ -88,106 +83,6 @@ def _check_checkpoint(spec: JobSpec) -> None:
             "--requeue-at-limit needs --checkpoint, or a job that saves nothing would repeat the "
             "same work for ever",
         )
-
-
-@handlers.of(routes.CANCEL)
-async def cancel(call: Call[Cancellation]) -> api.JobSummary:
-    try:
-        job = await call.job()
-    except Refused as refusal:
-        if refusal.problem.code == "not_found" and call.replica.state.orphaned_on(call.path["job"]):
-            return await _cancel_orphan(call, call.path["job"])
-        raise
-    if sets.named(call.replica, name := call.path["job"] if job.spec.part else job.id, job):
-        await _write_cancellation(call, {name: job})
-        job = await recall.find(call.replica.history, job.id)
-    return summary(call.replica.state, job)
-
-
-async def _cancel_orphan(call: Call[Cancellation], name: str) -> api.JobSummary:
-    """Of a task with no ticket nothing is known but its job's number."""
-    if not call.is_operator:
-        raise Refused("forbidden", f"only an operator may cancel job {name}, which is forgotten")
-    command = commands.Cancel(name, call.caller.name, call.input.state)
-    await call.replica.write(call.once(command, audited_as=call.in_words))
-    job = Job(name, "", "", JobSpec(("(forgotten)",), 0), 0, call.replica.restored_s, False)
-    is_cancelled = "running" in api.STATES_NAMED[call.input.state]
-    state: api.JobState = "stopping" if is_cancelled else "running"
-    return summaries.bare(replace(job, state=state, cancelled=is_cancelled))
-
-
-@handlers.of(routes.CANCEL_SEVERAL)
-async def cancel_several(call: Call[Cancellations]) -> Cancelled:
-    replica, found = call.replica, await _found(call)
-    by_set = defaultdict[str, dict[str, Job]](dict)
-    for name, job in found.items():
-        if sets.named(replica, name, job):
-            by_set[job.spec.part.first(job.id) if job.spec.part else job.id][name] = job
-    writes = (_write_cancellation(call, own) for own in by_set.values())
-    errors = await asyncio.gather(*writes, return_exceptions=True)
-    try:
-        for own, error in zip(by_set.values(), errors, strict=True):
-            for name in own:
-                if isinstance(error, Refused) and _is_of_one_job(error):
-                    del found[name]
-                elif error:
-                    raise error
-                else:
-                    found[name] = await recall.find(replica.history, name)
-    except Refused as refusal:
-        if all(isinstance(it, Refused) and it.problem.code != "unknown" for it in errors):
-            raise
-        raise Refused("unknown", refusal.problem.message) from None  # some may have changed
-    return Cancelled({name: summary(replica.state, job) for name, job in found.items()})
-
-
-async def _found(call: Call[Cancellations]) -> dict[str, Job]:
-    """By name, those that the caller may touch."""
-    found = dict[str, Job]()
-    await call.replica.read()
-    for name in call.input.jobs:
-        try:
-            if call.may_touch(job := await recall.find(call.replica.history, name)):
-                found[name] = job
-        except Refused as refusal:
-            if not _is_of_one_job(refusal):
-                raise
-    return found
-
-
-def _is_of_one_job(refusal: Refused) -> bool:
-    return refusal.problem.code not in ("unavailable", "store_full", "unknown")
-
-
-async def _write_cancellation(
-    call: Call[Cancellation] | Call[Cancellations], named: dict[str, Job]
-) -> None:
-    """Of one job, or of all that these names stand for in one set."""
-    own = {it.id: it for name, job in named.items() for it in sets.named(call.replica, name, job)}
-    if not own:
-        return
-    if any(_is_from_a_backup(call.replica, it) for it in own.values()):
-        check_agents_have_called(call.replica)
-    is_whole = any(sets.is_whole(name, job) for name, job in named.items())
-    first, *others = own
-    command = commands.Cancel(first, call.caller.name, call.input.state, tuple(others), is_whole)
-    job = next(iter(named.values()))
-    path = routes.CANCEL.path.format(job=job.id if is_whole else ",".join(own))
-    words = f"POST {path}" * (job.user != call.caller.name)
-    try:
-        is_plain = not (command.only or words)
-        await call.replica.write(
-            command if is_plain else call.once(command, job.id, audited_as=words)
-        )
-    except Refused as refusal:
-        if refusal.problem.code != "not_found":  # or it has just left for the history
-            raise
-
-
-def _is_from_a_backup(replica: Replica, job: Job) -> bool:
-    ledger = replica.state.ledger
-    is_older = int(split_id(job.id)[0]) < 1000 * ledger.restored_s  # see `core.recovery`
-    return is_older or "restore" in job.holds or replica.restored_s != ledger.restored_s
 
 
 @handlers.of(routes.HOLD)

@@ -24,6 +24,8 @@ from hocket.model.spec import Name, in_words
 from hocket.scheduler.api import (
     audit,
     calendar,
+    cancelling,
+    candidates,
     history_pages,
     job_lists,
     job_signals,
@@ -60,12 +62,13 @@ HANDLERS = (
     | tap.handlers
     | wait_phrases.handlers
 )
-HANDLERS |= calendar.handlers | audit.handlers
+HANDLERS |= calendar.handlers | audit.handlers | cancelling.handlers | candidates.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
     f"GET {it.path}"
     for it in (
         routes.AUDIT,
+        routes.CANDIDATES,
         routes.FLOWS,
         routes.JOBS,
         routes.ROWS,

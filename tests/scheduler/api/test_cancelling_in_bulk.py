@@ -1,0 +1,112 @@
+"""Many jobs are cancelled by few commands, in entries of a bounded size, with true answers."""
+
+import json
+from unittest.mock import patch
+
+import pytest
+
+from hocket.client.several import cancel_each, candidates
+from hocket.model import routes
+from hocket.model.audit import AuditQuery
+from hocket.model.job_control import CandidateQuery
+from hocket.model.spec import JobSpec
+from hocket.scheduler.api import cancelling
+from hocket.scheduler.api import candidates as route
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.history import summaries
+from hocket.site.identity import Identity
+from tests.scheduler.api.test_api import request
+from tests.scheduler.served import Served
+
+HELD = JobSpec(("train",), hold=True)
+
+
+@pytest.fixture
+def small(monkeypatch):
+    monkeypatch.setattr(cancelling, "JOBS_A_COMMAND", 4)
+    monkeypatch.setattr(cancelling, "RECORDS_A_WAVE", 8)
+    monkeypatch.setattr(route, "JOBS_A_SLICE", 3)
+    monkeypatch.setattr(route, "SLICES_A_PAGE", 2)
+
+
+@pytest.fixture
+def applied():
+    """By an entry's position, the jobs of each of its cancellations."""
+    seen, real = {}, machine.HANDLERS[commands.Cancel]
+
+    def cancel(state, command):
+        seen.setdefault(state.ledger.position, {})[command.job] = [command.job, *command.parts]
+        return real(state, command)
+
+    with patch.dict(machine.HANDLERS, {commands.Cancel: cancel}):
+        yield seen
+
+
+def ask(served: Served, jobs: list[str], key: str, **more) -> dict:
+    body, http = (
+        json.dumps({"jobs": jobs, **more}).encode(),
+        served.http(Identity("operator", "admin")),
+    )
+    return json.loads(request(http, "POST", "/v1/cancel", body, **{routes.KEY_HEADER: key})[1])
+
+
+def audited_jobs(served: Served) -> list[str]:
+    changes = served.client("admin").call(routes.AUDIT, AuditQuery()).changes[::-1]
+    return [job for it in changes for job in it.request.split("/")[3].split(",")]
+
+
+def test_they_go_in_order_by_few_commands_in_small_entries(served, small, applied):
+    alice, admin = served.client("alice"), served.client("admin")
+    jobs = [alice.submit(HELD).job for _ in range(40)][::-1]
+    with patch.object(summaries, "bare", side_effect=AssertionError):
+        listed = [it.job for it in candidates(admin, CandidateQuery(tenant="default"))]
+        assert list(cancel_each(admin, listed, "pending", brief=True)) == jobs
+    runs = [run for _, own in sorted(applied.items()) for run in own.values()]
+    assert runs == [jobs[first : first + 4] for first in range(0, 40, 4)]
+    assert max(map(len, applied.values())) <= 2
+    assert audited_jobs(served) == jobs
+
+
+def test_an_array_weighs_as_much_as_its_records(served, small, applied):
+    alice = served.client("alice")
+    wide = JobSpec(("train",), 32, array="0-9")  # of which one runs, at most
+    arrays = [alice.submit(wide).job for _ in range(3)]
+    list(cancel_each(alice, arrays))
+    assert list(map(len, applied.values())) == [1, 1, 1]
+
+
+def test_a_retry_goes_on_where_an_outage_ended_the_first_try(served, small):
+    alice, real, calls = served.client("alice"), cancelling._write_cancellation, []
+    jobs = [alice.submit(HELD).job for _ in range(24)]
+
+    async def until_the_leader_dies(*arguments):
+        calls.append(arguments)
+        if len(calls) > 3:
+            raise commands.Refused("unavailable", "no way to the log")
+        await real(*arguments)
+
+    with patch.object(cancelling, "_write_cancellation", until_the_leader_dies):
+        assert ask(served, jobs, "key", brief=True)["code"] == "unknown"
+    assert [job for job in jobs if alice.status(job).cancelled] == jobs[:12]
+    assert ask(served, jobs, "key", brief=True)["ended"] == jobs == audited_jobs(served)
+
+
+def test_a_late_try_spares_what_the_first_spared(served, small):
+    alice = served.client("alice")
+    jobs = [alice.submit(HELD).job for _ in range(6)]
+    alice.release(spared := jobs[2])
+    first = ask(served, jobs, "key", state="held", brief=True)
+    assert [*first["jobs"]] == [spared] and len(first["ended"]) == 5
+    alice.hold(spared)
+    assert ask(served, jobs, "key", state="held", brief=True)["jobs"][spared]["state"] == "held"
+
+
+def test_a_user_has_no_others_jobs_listed_or_cancelled_with_their_own(served, small):
+    alice, bob = served.client("alice"), served.client("bob")
+    jobs = [(alice, bob)[number % 2].submit(HELD).job for number in range(6)]
+    assert [it.job for it in candidates(bob, CandidateQuery(tenant="default"))] == jobs[::-2]
+    asked = json.dumps({"jobs": jobs, "brief": True}).encode()
+    answer = request(served.http(Identity("user", "bob")), "POST", "/v1/cancel", asked)[1]
+    assert json.loads(answer) == {"jobs": {}, "ended": jobs[1::2]}
+    assert not any(alice.status(job).cancelled for job in jobs[::2])
