@@ -24,7 +24,7 @@ from hocket.model.job import LEAVING_SLACK_S, Request
 from hocket.model.parts import Part
 from hocket.model.usage import FairShare
 from hocket.planner.planner import TICK_S
-from hocket.scheduler.core.calendar import changes, upkeep
+from hocket.scheduler.core.calendar import changes
 from hocket.scheduler.core.machine import HANDLERS
 from hocket.scheduler.core.servers import operations
 from hocket.scheduler.core.state.commands import Drain, Reserve
@@ -33,6 +33,7 @@ from hocket.sim.presets import PRESETS
 from hocket.sim.scheduler import Scheduler
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import SAVE_LIMIT_S, Workload
+from tests.scheduler.core import calendar_look
 
 HOUR_S = 3600.0
 DRAIN_AHEAD_S = 24 * HOUR_S
@@ -76,7 +77,7 @@ class Operated(Scheduler):
 
     def asked_to_stop(self) -> list[str]:
         is_near = self.state.ledger.uptime_s > self._start_s - 2 * HOUR_S
-        for command in list(upkeep.due(self.state)) if is_near else ():
+        for command in calendar_look.due(self.state) if is_near else ():
             HANDLERS[type(command)](self.state, command)
         return super().asked_to_stop()
 

@@ -22,11 +22,10 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.calendar import explain
-from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands, snapshot
+from tests.scheduler.core import calendar_look
 from tests.scheduler.core.driver import START_S, Driver
 from tests.scheduler.invariants import loaded
 
@@ -59,7 +58,7 @@ def starts(site: Driver, spec: JobSpec, server: int) -> bool:
 
 def keep_up(site: Driver, after_s: float) -> None:
     site.wait(after_s)
-    site.do(*Watchdog().overdue(site.state, (), upkeep.LOOK_S))
+    site.do(*calendar_look.due(site.state))
 
 
 @pytest.mark.parametrize(
@@ -188,7 +187,7 @@ def test_a_count_takes_servers_that_are_free_in_time_and_replaces_a_dead_one(sit
     keep_up(site, 30)
     assert site.state.ledger.calendar[0].servers == "1-2"
     site.fence(2)
-    assert not list(upkeep.due(site.state))  # the last server will never be free
+    assert not calendar_look.due(site.state)  # the last server will never be free
 
 
 def test_a_wrong_clock_loses_no_entry_and_brings_back_none_that_was_removed(site: Driver) -> None:
@@ -345,4 +344,4 @@ def test_the_answer_to_a_reservation_does_not_judge_very_many_jobs(
     monkeypatch.setattr("hocket.scheduler.core.calendar.changes.MOST_JUDGED", 1)
     for server in 0, 1:
         site.run(ENDLESS, server)
-    assert "which of its servers' 2 jobs may run into it" in site.do(maintenance()).message
+    assert "which of its servers' many jobs may run into it" in site.do(maintenance()).message

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.scheduler.core.calendar import upkeep
-from hocket.scheduler.core.calendar.approaches import Approaches
 from hocket.scheduler.core.jobs import admission, agenda
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import array_index
-from hocket.scheduler.core.state.commands import Decided, MakeWay
+from hocket.scheduler.core.state.commands import Decided, MakeWay, MendReservation
 from hocket.scheduler.planning.planner_process import Round
+from tests.scheduler.core import calendar_look
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.generated.makers import Makers
 from tests.scheduler.planning.knowledge import assert_knows, briefed, play
@@ -56,7 +56,11 @@ def _in_the_way(state):
         return may and upkeep.to_leave_for(state, job, state.ledger.date_s)
 
     jobs = state.placed() if state.ledger.calendar else ()
-    return {job.id for job in jobs if upkeep._is_too_late(state, job) or must_leave(job)}
+    return {job.id for job in jobs if upkeep.is_too_late(state, job) or must_leave(job)}
+
+
+def _mended(due):
+    return {it.name: len(it.swaps) for it in due if isinstance(it, MendReservation)}
 
 
 class GeneratedSite(Driver):
@@ -65,7 +69,7 @@ class GeneratedSite(Driver):
         self._random, self._after_entry = Random(seed), after_entry
         self.leads, self._policy = seed % 3 != 2, policy or POLICIES[seed % len(POLICIES)]
         self._feed, self._briefed_for, self._decided = None, None, []
-        self._watchdog, self._approaches = Watchdog(), Approaches()
+        self._watchdog, self._look = Watchdog(), calendar_look.Look()
         self.sweeps = 0  # of the watchdog, in a row and a second apart
         self.makers = Makers(self, self._random, [features()[it] for it in chosen_by(seed)], only)
         super().__init__(cluster or CLUSTERS[seed % len(CLUSTERS)])
@@ -78,7 +82,7 @@ class GeneratedSite(Driver):
         result = super().do(*some)
         if self._feed:
             self._feed.note(self.state.changes)
-        self._approaches.changed(self.state.changes)
+        self._look.changed(self.state)
         self._after_entry(self)
         return result
 
@@ -98,7 +102,8 @@ class GeneratedSite(Driver):
             self.sweeps = self.sweeps + 1 if passed_s == 1 else 0
             decided, self._decided = self._decided, []
             self.do(*some, *decided, *overdue)
-            due = list(upkeep.due(state, approaches=self._approaches))
+            due = self._look.due(state)
+            assert _mended(due) == _mended(calendar_look.due(state))
             assert {it.job for it in due if isinstance(it, MakeWay)} == _in_the_way(state)
             if due:
                 self.do(*due)

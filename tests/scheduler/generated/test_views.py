@@ -12,13 +12,13 @@ import pytest
 from hocket.model.api import Period
 from hocket.scheduler.api import cluster_views, server_views
 from hocket.scheduler.api.indexes.totals import Totals
-from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.calendar.changes import in_the_way
 from hocket.scheduler.core.calendar.choosing import rivals, servers_of
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import calendar, leaving
 from hocket.scheduler.core.state.commands import MakeWay
 from hocket.slurm.nodes import Node
+from tests.scheduler.core import calendar_look
 from tests.scheduler.core.driver import START_S
 from tests.scheduler.generated.site import GeneratedSite
 
@@ -91,7 +91,7 @@ def check_entry(state, entry):
                 continue
             if start_s <= state.ledger.date_s + job.leaving_s:
                 is_asked = job.latest.proposal or job.state == "stopping"
-                assert is_asked or MakeWay(job.id, job.attempt) in upkeep.due(state)
+                assert is_asked or MakeWay(job.id, job.attempt) in calendar_look.due(state)
 
 
 def ran_so_far_s(job, times, server, uptime_s):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import NewServer, PodSettings, PoolSettings, StopSettings
 from hocket.model.bitmaps import Bitmap
+from hocket.model.calendar import numbers_in
 from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import FAILED_CHECK, Status, TaskStatus
@@ -18,8 +19,12 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start, Stop
 from hocket.model.sharing import FairShareSettings
 from hocket.model.tap_api import TapSwitches, TapTrial
+from hocket.scheduler.core.calendar.changes import with_choice
+from hocket.scheduler.core.calendar.choosing import at_once
+from hocket.scheduler.core.calendar.mending import Mender
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.in_bulk import digest_of
+from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state import commands as c
 from hocket.scheduler.core.state.history_marks import READING_S, Link
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
@@ -168,9 +173,8 @@ def stop(site: Site) -> c.Decided:
 
 def broken_reservation(site: Site) -> c.MendReservation:
     name = reserved(site, count=2)
-    for server in range(FREE_RACKS * RACK):
-        site.must(c.Drain(server, "fan"))
-    return c.MendReservation(name)
+    site.must(c.Drain(min(numbers_in(calendar.named(site.state, name).servers)), "fan"))
+    return at_once(Mender().search(site.state))[0]
 
 
 def in_the_way(site: Site) -> c.MakeWay:
@@ -264,7 +268,9 @@ def of_servers() -> dict[str, Case]:
 def of_the_calendar() -> dict[str, Case]:
     return {
         "reserve by name": lambda it: c.Reserve(reservation(it, servers="server[1-2]")),
-        "reserve by count": lambda it: c.Reserve(reservation(it, count=2)),
+        "reserve by count": lambda it: at_once(
+            with_choice(it.state, c.Reserve(reservation(it, count=2)))
+        ),
         "change a reservation": lambda it: c.ChangeReservation(
             reserved(it, servers="server[1-2]"), ReservationChange(it.now_s + 2 * DAY_S)
         ),

@@ -26,11 +26,6 @@ KNOWN = {
     "a pool's memory": "it judges every waiting job",
     "a restore": "it marks every server, and holds every waiting job",
     "keys at hand": "it looks at every held job",
-    "reserve by name": "it looks at every placed job",
-    "reserve by count": "it looks at every placed job",
-    "change a reservation": "it looks at every placed job",
-    "unreserve": "it looks at every placed job",
-    "mend a reservation": "it looks at every placed job",
     "the first entry of an hour": "it reads every placed job's cost",
     "the entry after many audited changes": "it reads every placed job's cost",
 }

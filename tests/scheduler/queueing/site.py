@@ -10,7 +10,6 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Launch, Status, TaskStatus
 from hocket.model.planning import Decision, Policy, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.calendar import upkeep
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
@@ -18,6 +17,7 @@ from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.pools import planner_for
+from tests.scheduler.core import calendar_look
 from tests.scheduler.invariants import loaded
 
 START_S = 1_800_000_000.0
@@ -119,7 +119,7 @@ class Site:
             self._to_report |= {key[0] for key, end in self._ends.items() if end[0] <= self.now_s}
             watchdog = Watchdog()
             watchdog.overdue(self.state, (), 0.0)
-            self.do(*watchdog.overdue(self.state, (), 1.0), *upkeep.due(self.state))
+            self.do(*watchdog.overdue(self.state, (), 1.0), *calendar_look.due(self.state))
             self.settle()
 
     def settle(self) -> None:

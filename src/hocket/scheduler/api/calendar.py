@@ -1,15 +1,20 @@
 """The routes about the calendar, and what it means for a job in plain words."""
 
+import asyncio
 from collections.abc import Iterator
+from typing import Any
 
 from hocket.model import api, dates, routes
 from hocket.model.calendar import Reservation
 from hocket.model.calendar_api import Calendar, NewReservation, ReservationChange, ReservationView
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.indexes.calendar import InTheWay
+from hocket.scheduler.calendar_watch import in_turns
+from hocket.scheduler.core.calendar import changes
 from hocket.scheduler.core.state import calendar, commands, leaving, places
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.replication.proposals import RefusedByTheLog
 
 JOBS_NAMED = 100
 
@@ -25,17 +30,32 @@ async def show(call: Call[api.Input]) -> Calendar:
 
 @handlers.of(routes.RESERVE)
 async def reserve(call: Call[NewReservation]) -> api.Done:
-    return await call.change(commands.Reserve(call.input))
+    return await _enter(call, commands.Reserve(call.input))
 
 
 @handlers.of(routes.CHANGE_RESERVATION)
 async def change(call: Call[ReservationChange]) -> api.Done:
-    return await call.change(commands.ChangeReservation(call.path["reservation"], call.input))
+    return await _enter(call, commands.ChangeReservation(call.path["reservation"], call.input))
 
 
 @handlers.of(routes.UNRESERVE)
 async def unreserve(call: Call[api.Input]) -> api.Done:
     return await call.change(commands.Unreserve(call.path["reservation"]))
+
+
+async def _enter(
+    call: Call[Any], command: commands.Reserve | commands.ChangeReservation
+) -> api.Done:
+    """A count's servers are chosen here, in a task that is not held to its caller's share."""
+    if not call.input.count:
+        return await call.change(command)
+    while True:
+        steps = changes.with_choice(await call.replica.read(), command)
+        try:
+            return await call.change(await asyncio.create_task(in_turns(steps)))
+        except RefusedByTheLog as refusal:
+            if refusal.problem.code != "retry_later":
+                raise
 
 
 def _view(index: InTheWay, entry: Reservation) -> ReservationView:

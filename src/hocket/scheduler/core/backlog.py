@@ -5,14 +5,17 @@ due, the leader appends entries without a pause.
 """
 
 from hocket.scheduler.core.attempts import departures, loans
+from hocket.scheduler.core.calendar import loan_review
 from hocket.scheduler.core.state.state import State
 
 
 def is_due(state: State) -> bool:
-    return bool(state.ledger.agenda or state.evicting) or departures.are_due(state)
+    ledger = state.ledger
+    return bool(ledger.agenda or ledger.loan_review or state.evicting) or departures.are_due(state)
 
 
 def work(state: State) -> None:
     """After an entry's commands, which may have made some of it needless."""
     loans.go_on_evicting(state)
     departures.book_some(state)
+    loan_review.go_on(state)

@@ -23,7 +23,7 @@ from hocket.scheduler.core.attempts import (
     validator,
 )
 from hocket.scheduler.core.calendar import changes as calendar_changes
-from hocket.scheduler.core.calendar import upkeep
+from hocket.scheduler.core.calendar import mending, upkeep
 from hocket.scheduler.core.jobs import (
     admission,
     agenda,
@@ -158,7 +158,7 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Reserve: calendar_changes.reserve,
     commands.ChangeReservation: calendar_changes.change,
     commands.Unreserve: calendar_changes.unreserve,
-    commands.MendReservation: upkeep.mend,
+    commands.MendReservation: mending.mend,
     commands.MakeWay: upkeep.make_way,
     commands.Revoke: revocations.revoke,
     commands.HandOver: operations.hand_over,

@@ -1,63 +1,172 @@
-"""The placed jobs that the calendar may soon need gone, so that the leader need not look at all.
+"""The placed jobs that the calendar will soon need gone, and when to tell each.
 
-It is no part of the state. Each job that can leave waits in a heap, until the date from which the
-first entry in its way could concern it.
+It is no part of the state. Every replica keeps it, a slice at a time, so a new leader goes on where
+the last one was.
+
+A job is *due* when only its time to leave, and some slack, are left before an entry. If more jobs
+are due at once than the log can take, the first of them are told earlier: as late as still lets
+all be told in time. See journal/calendar-at-peak.md.
 """
 
-import heapq
 import math
-from collections.abc import Iterator
+from bisect import bisect_left, insort
+from collections import OrderedDict
+from collections.abc import Iterable
 
 from hocket.model.job import LEAVING_SLACK_S
+from hocket.scheduler.core.calendar.upkeep import is_too_late, to_leave_for
 from hocket.scheduler.core.state import calendar
-from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.commands import MakeWay
+from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import Changes, State
 
-MOST_CHANGED = 100_000  # after which it begins afresh, as on a replica that no longer leads
+TASKS_A_SECOND = 1000  # that a full site is counted on to stop, and to book the ends of
+TASKS_IN_THE_SLACK = 5000  # so many need no more notice than one does
+MOST_EARLY_S = 900.0
+TASKS_A_BATCH = 500
+GLANCES_A_SLICE = 8000  # of about 3 microseconds
+GLANCES_A_JUDGEMENT = 10
+MOST_UNREAD = 100_000  # changed jobs beyond the state's own, after which it begins afresh
+
+
+class _Timetable:
+    """Jobs by date, with how many tasks each date has."""
+
+    def __init__(self) -> None:
+        self.dates_s: list[float] = []  # in order
+        self.jobs: dict[float, OrderedDict[str, int]] = {}
+        self.tasks: dict[float, int] = {}
+        self._date_s: dict[str, float] = {}
+
+    def put(self, name: str, date_s: float, tasks: int = 0) -> None:
+        if date_s not in self.jobs:
+            insort(self.dates_s, date_s)
+            self.jobs[date_s], self.tasks[date_s] = OrderedDict(), 0
+        self._date_s[name], self.jobs[date_s][name] = date_s, tasks
+        self.tasks[date_s] += tasks
+
+    def discard(self, name: str) -> int:
+        """Returns its tasks."""
+        if (date_s := self._date_s.pop(name, None)) is None:
+            return 0
+        self.tasks[date_s] -= (tasks := self.jobs[date_s].pop(name))
+        if not self.jobs[date_s]:
+            del self.jobs[date_s], self.tasks[date_s]
+            del self.dates_s[bisect_left(self.dates_s, date_s)]
+        return tasks
+
+    def first(self) -> tuple[float, str]:
+        if not self.dates_s:
+            return math.inf, ""
+        return self.dates_s[0], next(iter(self.jobs[self.dates_s[0]]))
 
 
 class Approaches:
     def __init__(self) -> None:
+        self._forget()
+
+    def _forget(self) -> None:
         self._made_for: object = None
-        self._due: list[tuple[float, str]] = []  # by date. A job's latest entry counts
-        self._due_s: dict[str, float] = {}
-        self._changed: dict[str, None] = {}  # and those that were near at the last look
+        self._stale = OrderedDict[str, None]()  # to be judged, the first first
+        self._later = _Timetable()  # by the date at which they are judged again
+        self._leaving = _Timetable()  # by the date at which they are due
+        self._watched: dict[str, None] = {}  # whose fate may change though their records do not
 
-    def changed(self, changes: Changes | None) -> None:
-        if changes is None or len(self._changed) > MOST_CHANGED:
-            self._made_for, self._changed = None, {}
+    def changed(self, state: State, changes: Changes | None) -> None:
+        if changes is None or len(self._stale) > len(state.jobs) + MOST_UNREAD:
+            self._forget()
         elif self._made_for:
-            self._changed.update(dict.fromkeys(changes.replaced))
+            self._outdate(changes.replaced)
 
-    def near(self, state: State, date_s: float) -> Iterator[Job]:
-        entries, names, self._changed = state.ledger.calendar, self._changed, {}
-        now = entries and (entries, [state.ledger.date_s < each.end_s for each in entries])
-        if now != self._made_for or len(self._due) > 2 * len(state.jobs):
-            self._made_for, self._due, self._due_s = now, [], {}
-            names = {job.id: None for job in state.placed()} if entries else {}
-        while self._due and self._due[0][0] < date_s:
-            due_s, name = heapq.heappop(self._due)
-            if self._due_s.get(name) == due_s:
-                names[name] = None
-        first_s = min((each.start_s for each in entries), default=math.inf)
-        for name in names:
-            job, before_s = state.jobs.get(name), self._due_s.pop(name, None)
-            due_s = _due_s(state, job, first_s, date_s) if job else math.inf
-            if job and due_s < date_s:
-                self._changed[name] = None
-                yield job
-            elif due_s < math.inf:
-                self._due_s[name] = due_s
-                if due_s != before_s:
-                    heapq.heappush(self._due, (due_s, name))
+    def look_again(self) -> None:
+        """At launches, and at jobs that were due and have not left."""
+        self._outdate(self._watched)
+
+    def _outdate(self, names: Iterable[str]) -> None:
+        self._stale.update(dict.fromkeys(names))
+
+    def catch_up(self, state: State, date_s: float) -> bool:
+        """Judges a slice of the jobs that have changed. Returns whether none is left."""
+        if not (entries := state.ledger.calendar):
+            self._forget()
+            return True
+        terms = entries, [state.ledger.date_s < each.end_s for each in entries]
+        if terms != self._made_for:
+            self._made_for = terms
+            for name in PLACED:
+                self._outdate(state.by_state[name])
+        glances = 0
+        while glances < GLANCES_A_SLICE:
+            if self._stale:
+                job_id = self._stale.popitem(last=False)[0]
+            elif (first := self._later.first())[0] < date_s:
+                job_id = first[1]
+            else:
+                return True
+            glances += self._judge(state, job_id, date_s)
+        return False
+
+    def _judge(self, state: State, name: str, date_s: float) -> int:
+        """Returns what that cost, in glances."""
+        self._later.discard(name)
+        self._leaving.discard(name)
+        self._watched.pop(name, None)
+        if not (job := state.jobs.get(name)) or not job.is_placed or job.state == "stopping":
+            return 1
+        glances = GLANCES_A_JUDGEMENT + job.latest.width // 16
+        if is_starting := job.state == "starting":
+            self._watched[name] = None
+            if is_too_late(state, job):
+                self._leaving.put(name, -math.inf, job.latest.width)
+                return glances
+        glance = glances if is_starting else 1
+        if not (job.spec.stoppable or job.spec.borrow or job.latest.leaves_by_s):
+            return glance
+        notice_s = job.leaving_s + LEAVING_SLACK_S
+        if date_s <= (again_s := state.ledger.calendar[0].start_s - notice_s - MOST_EARLY_S):
+            self._later.put(name, again_s)
+            return glance + 1
+        if hit := calendar.first_hit(state, job.request, job.placement.servers, math.inf):
+            self._enter(state, job, hit.start_s - notice_s, date_s)
+        return glances
+
+    def _enter(self, state: State, job: Job, due_s: float, date_s: float) -> None:
+        if date_s <= due_s - MOST_EARLY_S:
+            self._later.put(job.id, due_s - MOST_EARLY_S)
+        elif to_leave_for(state, job, date_s + _early_s(due_s, date_s)):
+            self._leaving.put(job.id, due_s, job.latest.width)
+        elif date_s <= due_s:
+            self._later.put(job.id, due_s)
+        else:
+            self._watched[job.id] = None
+
+    def is_time(self, date_s: float) -> bool:
+        """Whether any job is to be told now."""
+        return self._leaving.first()[0] < date_s or self._tasks_behind(date_s) > 0
+
+    def take(self, state: State, date_s: float) -> list[MakeWay]:
+        """The next batch. `look_again` finds any job for which it has had no effect."""
+        batch, tasks, behind = list[MakeWay](), 0, self._tasks_behind(date_s)
+        while tasks < TASKS_A_BATCH:
+            due_s, name = self._leaving.first()
+            if not name or (due_s >= date_s and tasks >= behind):
+                break
+            tasks += self._leaving.discard(name)
+            self._watched[name] = None
+            job, early_s = state.jobs.get(name), _early_s(due_s, date_s)
+            if job and (is_too_late(state, job) or to_leave_for(state, job, date_s + early_s)):
+                batch.append(MakeWay(name, job.attempt, early_s))
+        return batch
+
+    def _tasks_behind(self, date_s: float) -> float:
+        """How many must be told now, if the rest are to be told by their dates."""
+        tasks, most = -TASKS_IN_THE_SLACK, 0.0
+        for due_s in self._leaving.dates_s:
+            tasks += self._leaving.tasks[due_s]
+            most = max(most, tasks - TASKS_A_SECOND * max(0.0, due_s - date_s))
+        return most
 
 
-def _due_s(state: State, job: Job, first_s: float, date_s: float) -> float:
-    """Not after the job must be looked at. While all entries are far off, the first will do."""
-    if not (job.is_placed and (job.spec.stoppable or job.spec.borrow or job.latest.leaves_by_s)):
-        return math.inf
-    notice_s = job.leaving_s + LEAVING_SLACK_S
-    if first_s - notice_s >= date_s:
-        return first_s - notice_s
-    hits = calendar.hits(state, job.request, job.placement.servers, math.inf)
-    return min((hit.start_s for hit in hits), default=math.inf) - notice_s
+def _early_s(due_s: float, date_s: float) -> float:
+    """How far ahead one must look for a job to be overdue."""
+    return 0.0 if due_s < date_s else due_s - date_s + 1.0

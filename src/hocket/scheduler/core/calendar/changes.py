@@ -1,7 +1,8 @@
 """An operator's changes to the calendar. None of them kills a job, or takes one off the queue."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -11,16 +12,37 @@ from hocket.model.arrays import id_order
 from hocket.model.calendar import MOST_RESERVATIONS, Reservation, binding, numbers_in
 from hocket.model.calendar_api import MOST_NAMES, NewReservation, ReservationChange
 from hocket.model.spec import DEFAULT_TENANT
-from hocket.scheduler.core.calendar import choosing
+from hocket.scheduler.core.calendar import choosing, loan_review
+from hocket.scheduler.core.calendar.choosing import Steps
 from hocket.scheduler.core.state import calendar, pools
 from hocket.scheduler.core.state.commands import ChangeReservation, Refused, Reserve, Unreserve
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
-MOST_JUDGED = 5_000  # jobs, for an answer; every replica stands still for 20 microseconds each
+MOST_JUDGED = 1_000  # jobs, for an answer; every replica stands still for 20 microseconds each
 
 
 def reserve(state: State, command: Reserve) -> Done:
+    return _enter(state, choosing.at_once(_reserved(state, command)))
+
+
+def change(state: State, command: ChangeReservation) -> Done:
+    return _enter(state, choosing.at_once(_changed(state, command)))
+
+
+def with_choice(
+    state: State, command: Reserve | ChangeReservation
+) -> Steps[Reserve | ChangeReservation]:
+    """A command that gives a count, with its servers. If it is to be refused, the log says so."""
+    steps = _reserved(state, command) if isinstance(command, Reserve) else _changed(state, command)
+    try:
+        entry = yield from steps
+    except Refused:
+        return replace(command, chosen="")
+    return replace(command, chosen=entry.servers)
+
+
+def _reserved(state: State, command: Reserve) -> Steps[Reservation]:
     new = command.reservation
     if any(each.name == new.name for each in state.ledger.calendar):
         raise Refused("conflict", f"{new.name} is in the calendar already; change or remove it")
@@ -31,10 +53,10 @@ def reserve(state: State, command: Reserve) -> Done:
     first_job = state.ledger.next_job
     entry = Reservation(new.name, 0.0, 0.0, maintenance=new.maintenance, first_job=first_job)
     entry = _with_terms(state, entry, new)
-    return _enter(state, _with_servers(state, entry, new))
+    return (yield from _with_servers(state, entry, new, command.chosen))
 
 
-def change(state: State, command: ChangeReservation) -> Done:
+def _changed(state: State, command: ChangeReservation) -> Steps[Reservation]:
     old, asked = calendar.named(state, command.name), command.change
     if asked == ReservationChange():
         raise Refused("malformed", "say what is to change")
@@ -44,8 +66,9 @@ def change(state: State, command: ChangeReservation) -> Done:
         new = NewReservation(old.name, servers=asked.servers, pool=pool, count=asked.count)
         had = frozenset[int]() if asked.servers else choosing.servers_of(state, old)
         among = None if asked.servers else old.among
-        entry = _with_servers(state, replace(entry, among=among), new, had)
-    return _enter(state, entry)
+        entry = replace(entry, among=among)
+        entry = yield from _with_servers(state, entry, new, command.chosen, had)
+    return entry
 
 
 def unreserve(state: State, command: Unreserve) -> Done:
@@ -56,10 +79,11 @@ def unreserve(state: State, command: Unreserve) -> Done:
 
 
 def amend(state: State, entries: Iterable[Reservation]) -> None:
-    """An entry's end reviews no loan, since the clock may be wrong. So a review comes first."""
-    calendar.review_loans(state)
+    if state.ledger.loan_review:
+        raise Refused("retry_later", "the calendar's last change is still being applied to jobs")
+    before = state.ledger.calendar
     put(state, entries)
-    calendar.review_loans(state)
+    loan_review.begin(state, before)
 
 
 def put(state: State, entries: Iterable[Reservation]) -> None:
@@ -72,15 +96,11 @@ def put(state: State, entries: Iterable[Reservation]) -> None:
 
 def on_servers(state: State, entry: Reservation, numbers: Collection[int]) -> Reservation:
     cluster = state.ledger.cluster
-    counts = Counter[int]()
-    for n in numbers:
-        counts[cluster.pool_numbers[n] if cluster.pool_numbers else 0] += is_counted(state, n)
+    pools = cluster.pool_numbers or bytes(len(state.servers))
+    counts = Counter(dict.fromkeys(map(pools.__getitem__, numbers), 0))
+    counts.update(map(pools.__getitem__, choosing.of_pool(state, None, numbers)))
     sizes = {cluster.pools[pool].name: counts[pool] for pool in sorted(counts)}
     return replace(entry, servers=words.ranges(numbers), pool=None, sizes=sizes)
-
-
-def is_counted(state: State, number: int) -> bool:
-    return not state.servers[number].removed
 
 
 def follow_servers(state: State) -> None:
@@ -100,7 +120,7 @@ def _followed(state: State, entry: Reservation) -> Reservation:
     numbers = successors(had := choosing.servers_of(state, entry))
     if entry.among is not None:
         entry = replace(entry, among=words.ranges(successors(numbers_in(entry.among))))
-    if entry.by_count and not entry.maintenance:  # `upkeep` replaces its servers
+    if entry.by_count and not entry.maintenance:  # `mending` replaces its servers
         return on_servers(state, entry, had)
     if entry.pod is not None:
         numbers.update(_in_pod(state, choosing.of_pool(state, entry.pod_pool), entry.pod))
@@ -124,10 +144,16 @@ def in_the_way(state: State, entry: Reservation) -> list[str]:
     return known + sorted(forgotten_on(state, entry).difference(known))
 
 
-def _jobs_on(state: State, entry: Reservation) -> list[Job]:
-    return [
-        job for job in state.placed() if calendar.has_any(state, entry, job.latest.live_servers)
-    ]
+def _jobs_on(state: State, entry: Reservation) -> Iterator[Job]:
+    if entry.servers is None and entry.pool is None:
+        yield from state.placed()
+        return
+    seen = set[str]()
+    for number in choosing.servers_of(state, entry):
+        for task in state.servers[number].tasks:
+            if task.job not in seen:
+                seen.add(task.job)
+                yield state.jobs[task.job]
 
 
 def is_in_the_way(state: State, entry: Reservation, job: Job, free_s: float) -> bool:
@@ -195,28 +221,61 @@ def _edited(
 
 
 def _with_servers(
-    state: State, entry: Reservation, new: NewReservation, had: frozenset[int] = frozenset()
-) -> Reservation:
+    state: State,
+    entry: Reservation,
+    new: NewReservation,
+    chosen: str | None,
+    had: frozenset[int] = frozenset(),
+) -> Steps[Reservation]:
     cluster, entry = state.ledger.cluster, replace(entry, by_count=bool(new.count), pod=None)
     pool = pools.named(cluster, meant_pool(state, new)).name if new.pool or new.count else None
     if not (new.servers or new.count or new.pod is not None):
         return replace(entry, servers=None, pool=pool, sizes={})
-    numbers = choosing.candidates(state, entry, pool)
     if new.servers:
-        numbers = sorted(_listed(state, new.servers).intersection(numbers))
+        numbers = choosing.candidates(state, entry, pool, sorted(_listed(state, new.servers)))
+    else:
+        only = had | numbers_in(chosen) if chosen and new.pod is None else None
+        numbers = choosing.candidates(state, entry, pool, only)
+    yield
     if new.pod is not None:
         numbers = _in_pod(state, numbers, new.pod)
     if not (new.servers or new.count):
         entry = of_whole_pod(state, entry, new.pod, pool)
     if new.count and (new.servers or new.pod is not None):
         entry = replace(entry, among=words.ranges(numbers))
-    if new.count:
-        kept = frozenset(choosing.choose(state, entry, had & {*numbers}, new.count, frozenset()))
-        numbers = [*kept, *choosing.choose(state, entry, numbers, new.count - len(kept), kept)]
+    if new.count and chosen is not None:
+        numbers = _checked(state, entry, numbers, new.count, had, numbers_in(chosen))
+    elif new.count:
+        own = sorted(had.intersection(numbers))
+        kept = frozenset((yield from choosing.choose(state, entry, own, new.count, frozenset())))
+        more = yield from choosing.choose(state, entry, numbers, new.count - len(kept), kept)
+        numbers = [*kept, *more]
+    yield
     if len(numbers) < (new.count or 1):
         found = f"only {words.count(len(numbers), 'server')}" if numbers else "no server"
         raise Refused("impossible", f"{found} of those that it asks for can be had then")
     return on_servers(state, entry, numbers)
+
+
+def _checked(
+    state: State,
+    entry: Reservation,
+    among: list[int],
+    count: int,
+    had: frozenset[int],
+    chosen: frozenset[int],
+) -> list[int]:
+    """The chosen servers, or, if too few were found, all that can be had."""
+    free = set(among) - choosing.of_rivals(state, entry)
+    if not chosen and len(free) < count:
+        return list(free)
+    if (
+        len(chosen) != count
+        or not chosen <= free
+        or len(chosen & had) < min(count, len(had & free))
+    ):
+        raise Refused("retry_later", "the calendar changed while its servers were being chosen")
+    return list(chosen)
 
 
 def meant_pool(state: State, new: NewReservation) -> str | None:
@@ -266,8 +325,8 @@ def _enter(state: State, entry: Reservation) -> Done:
     size = sum(calendar.size_in(state, entry, pool.name) for pool in state.ledger.cluster.pools)
     told = f"The calendar has {entry.title}: {words.count(size, 'server')}"
     told += f", {entry.period}."
-    if (there := len(_jobs_on(state, entry))) > MOST_JUDGED:
-        told += f" `hocket calendar` shows which of its servers' {there:,} jobs may run into it."
+    if next(islice(_jobs_on(state, entry), MOST_JUDGED, None), None):
+        told += " `hocket calendar` shows which of its servers' many jobs may run into it."
     elif jobs := in_the_way(state, entry):
         told += f" {words.count(len(jobs), 'job')} may run into it, and will not be stopped: "
         told += f"{words.listing(jobs)}."

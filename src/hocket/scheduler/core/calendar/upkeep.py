@@ -1,22 +1,17 @@
-"""What keeps the calendar as time passes: jobs make way, and broken servers are replaced."""
+"""What keeps the calendar as time passes: entries end, and jobs make way for them."""
 
-import math
-from collections.abc import Iterator
 from itertools import zip_longest
 
-from hocket.model import words
-from hocket.model.calendar import MOST_RESERVATIONS, Reservation, numbers_in
+from hocket.model.calendar import MOST_RESERVATIONS, Reservation
 from hocket.model.job import LAUNCH_SLACK_S, LEAVING_SLACK_S
 from hocket.scheduler.core.attempts import orders, stop_proposals, vacating
-from hocket.scheduler.core.calendar import changes, choosing
-from hocket.scheduler.core.calendar.approaches import Approaches
+from hocket.scheduler.core.calendar import changes, loan_review
 from hocket.scheduler.core.state import calendar, leaving, places
-from hocket.scheduler.core.state.commands import Command, Entry, MakeWay, MendReservation
+from hocket.scheduler.core.state.commands import Entry, MakeWay
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
-LOOK_S = 5.0
-SILENCE_S = 30.0  # a server that is silent for less may only be reconnecting
+LOOK_S = 5.0  # between the leader's looks at launches, at jobs that stay, and for broken servers
 
 
 def advance(state: State, has_clock_moved: bool, entry: Entry) -> None:
@@ -40,52 +35,22 @@ def advance(state: State, has_clock_moved: bool, entry: Entry) -> None:
 def call_off_late_launches(state: State) -> None:
     """After an outage, the agents would have their orders before the leader's next look."""
     for _, job in sorted(state.by_state["starting"].items()):
-        if _is_too_late(state, job):
+        if is_too_late(state, job):
             make_way(state, MakeWay(job.id, job.attempt))
-
-
-def due(
-    state: State, agreed_s: float = math.inf, approaches: Approaches | None = None
-) -> Iterator[Command]:
-    """What the leader proposes, every `LOOK_S`.
-
-    Its clock may be ahead, so no job leaves before most clocks say so: `agreed_s` is their date.
-    """
-    ledger, date_s = state.ledger, min(state.ledger.date_s, agreed_s)
-    for entry in ledger.calendar:
-        if _swaps(state, entry):
-            yield MendReservation(entry.name)
-    starting = state.by_state["starting"].values() if ledger.calendar else ()
-    jobs = {job.id: job for job in starting if _is_too_late(state, job)}
-    near = (approaches or Approaches()).near(state, date_s)
-    jobs |= {job.id: job for job in near if to_leave_for(state, job, date_s)}
-    yield from (MakeWay(job.id, job.attempt) for job in jobs.values())
 
 
 def make_way(state: State, command: MakeWay) -> None:
     job = state.jobs.get(command.job)
     if not job or job.attempt != command.attempt:
         return
-    if _is_too_late(state, job):
+    if is_too_late(state, job := loan_review.reviewed(state, job)):
         event = "is called off for the calendar, unless it has begun"
         orders.put_job(state, job.with_attempt(too_late=True), event)
-    elif entry := to_leave_for(state, job, state.ledger.date_s):
+    elif entry := to_leave_for(state, job, state.ledger.date_s + command.early_s):
         vacating.vacate(state, job, calendar.cause_of(entry), f"{entry.title} needs its servers")
 
 
-def mend(state: State, command: MendReservation) -> None:
-    for entry in state.ledger.calendar:
-        if entry.name == command.name and (swaps := _swaps(state, entry)):
-            numbers = numbers_in(entry.servers or "").difference(swaps).union(swaps.values())
-            changes.amend(
-                state, (*state.ledger.calendar, changes.on_servers(state, entry, numbers))
-            )
-            name = state.server_name
-            told = words.listing([f"{name(new)} for {name(old)}" for old, new in swaps.items()])
-            state.changes.notes.append(f"The reservation {entry.name} gets {told}.")
-
-
-def _is_too_late(state: State, job: Job) -> bool:
+def is_too_late(state: State, job: Job) -> bool:
     """Whether its launch has been delayed until it could no longer be placed there.
 
     A silent agent may have begun its task in time, so only that agent can give up the launch.
@@ -129,28 +94,3 @@ def _is_time_to_ask(state: State, job: Job, entry: Reservation) -> bool:
     return not attempt.declines.ask_again_s or (
         is_urgent and ledger.uptime_s >= attempt.declines.latest_s + pause_s
     )
-
-
-def _swaps(state: State, entry: Reservation) -> dict[int, int]:
-    """By broken server, the one that takes its place."""
-    if not entry.by_count or entry.maintenance:
-        return {}
-    numbers = numbers_in(entry.servers or "")
-    if not (broken := sorted(number for number in numbers if _is_broken(state, number))):
-        return {}
-    among = choosing.candidates(state, entry, next(iter(entry.sizes)))
-    usable = (number for number in among if state.servers[number].usable)
-    found = choosing.choose(state, entry, usable, len(broken), numbers)
-    in_time = (number for number in found if _is_free_by(state, number, entry.end_s))
-    return dict(zip(broken, in_time, strict=False))
-
-
-def _is_free_by(state: State, number: int, date_s: float) -> bool:
-    jobs = (state.jobs[task.job] for task in state.servers[number].tasks)
-    return all(calendar.free_s(state, job) < date_s for job in jobs)
-
-
-def _is_broken(state: State, number: int) -> bool:
-    server = state.servers[number]
-    is_away = number in state.silent and state.ledger.uptime_s < server.silent_since_s + SILENCE_S
-    return not (server.usable or is_away or server.check == "awaited")

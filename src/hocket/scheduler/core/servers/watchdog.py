@@ -3,7 +3,6 @@
 None of them frees a slot on which a task may have begun.
 """
 
-import math
 from collections.abc import Collection, Iterator
 from itertools import chain
 
@@ -12,8 +11,6 @@ from hocket.scheduler.core.attempts.rooms import awaits_tasks_until_s
 from hocket.scheduler.core.attempts.sick_servers import sick_to_leave
 from hocket.scheduler.core.attempts.standby import launch_obstacles
 from hocket.scheduler.core.attempts.stop_proposals import why_overdue
-from hocket.scheduler.core.calendar import upkeep
-from hocket.scheduler.core.calendar.approaches import Approaches
 from hocket.scheduler.core.state.commands import (
     AbortGang,
     CallOffStop,
@@ -39,15 +36,11 @@ PATIENCE_S: dict[type[Command], float] = {
 
 
 class Watchdog:
-    def __init__(self, approaches: Approaches | None = None) -> None:
-        """Without `approaches` that are told of each entry, it looks at every placed job."""
-        self._approaches = approaches
+    def __init__(self) -> None:
         self._since_s: dict[Command, float] = {}
-        self._looked_s = self._kept_up_s = 0.0
+        self._looked_s = 0.0
 
-    def overdue(
-        self, state: State, lost_replicas: Collection[int], now_s: float, agreed_s: float = math.inf
-    ) -> list[Command]:
+    def overdue(self, state: State, lost_replicas: Collection[int], now_s: float) -> list[Command]:
         if now_s - self._looked_s >= 2 * SWEEP_S:
             self._since_s.clear()  # servers cannot be blamed for the scheduler's own absence
         self._looked_s = now_s
@@ -60,11 +53,7 @@ class Watchdog:
             if now_s - since_s >= PATIENCE_S[type(remedy)]
         ]
         self._since_s.update(dict.fromkeys(due, now_s))
-        due = list({it.job if isinstance(it, AbortGang) else it: it for it in due}.values())
-        if now_s - self._kept_up_s >= upkeep.LOOK_S:
-            self._kept_up_s = now_s
-            due += upkeep.due(state, agreed_s, self._approaches)
-        return due
+        return list({it.job if isinstance(it, AbortGang) else it: it for it in due}.values())
 
 
 def _is_saving(state: State, job: Job) -> bool:

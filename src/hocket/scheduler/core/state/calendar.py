@@ -39,9 +39,15 @@ def first_hit(
 
 
 def hits(
-    state: State, request: Request, servers: Sequence[int], gone_s: float
+    state: State,
+    request: Request,
+    servers: Sequence[int],
+    gone_s: float,
+    entries: Sequence[Reservation] | None = None,
 ) -> Iterator[Reservation]:
-    for each in binding(own(state, request), state.ledger.calendar):
+    """Of these entries, or of the calendar's."""
+    entries = state.ledger.calendar if entries is None else entries
+    for each in binding(own_of(request, entries, state.ledger.date_s), entries):
         if request.borrow and not each.maintenance:  # only the reservation's jobs evict it
             continue
         if each.overlaps(state.ledger.date_s, gone_s) and has_any(state, each, servers):
@@ -62,15 +68,6 @@ def killed_s(state: State, job: Job) -> float:
 def ahead_of(state: State, job: Job) -> Reservation | None:
     """The first that a placed job's time limit lets it run into."""
     return first_hit(state, job.request, job.placement.servers, killed_s(state, job))
-
-
-def review_loans(state: State) -> None:
-    """A loan lasts until the first entry that is now in its job's way, and is never shortened."""
-    for job in [job for job in state.placed() if job.latest.leaves_by_s]:
-        hit = ahead_of(state, job)
-        leaves_by_s = max(job.latest.leaves_by_s, hit.start_s) if hit else 0.0
-        if leaves_by_s != job.latest.leaves_by_s:
-            state.put_job(job.with_attempt(leaves_by_s=leaves_by_s))
 
 
 def cause_of(entry: Reservation) -> leaving.Cause:

@@ -520,11 +520,13 @@ class SetMembers(_Command, frozen=True):
 
 class Reserve(_Command, frozen=True):
     reservation: NewReservation
+    chosen: str | None = None  # the servers for its count; none: the log chooses, which takes long
 
 
 class ChangeReservation(_Command, frozen=True):
     name: str
     change: ReservationChange
+    chosen: str | None = None  # as in `Reserve`
 
 
 class Unreserve(_Command, frozen=True):
@@ -535,6 +537,7 @@ class MendReservation(_Command, frozen=True):
     """Replaces the broken servers of a reservation that asked only for so many."""
 
     name: str
+    swaps: tuple[tuple[int, int], ...] = ()  # each broken server, and its replacement
 
 
 class MakeWay(_Command, frozen=True):
@@ -542,6 +545,7 @@ class MakeWay(_Command, frozen=True):
 
     job: str
     attempt: int
+    early_s: float = 0.0  # so long before it is due, since very many must leave
 
 
 class Revoke(_Command, frozen=True):

@@ -55,6 +55,13 @@ class Unanswered(Struct, frozen=True, array_like=True):
     job: str | None = None
 
 
+class LoanReview(Struct, frozen=True):
+    """What is left of a change of the calendar. See `calendar.loan_review`."""
+
+    before: tuple[Reservation, ...]
+    attempts: dict[str, int]  # by job; the last is next
+
+
 class Ledger(Struct):
     """All of the state but its jobs and servers: the log's position, settings and accounts."""
 
@@ -109,6 +116,7 @@ class Ledger(Struct):
     other_clocks_s: tuple[float, ...] = ()  # as in `Entry`, while there is a calendar
     agreed_origin_s: float | None = None  # `origin_s`, when all clocks last agreed
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
+    loan_review: LoanReview | None = None
     former_sizes: FormerSizes | None = None
     unanswered: tuple[Unanswered, ...] = ()
     tap: SiteTap = field(default_factory=SiteTap)

@@ -89,6 +89,7 @@ class State:
         self.hung: set[str] = set()  # jobs
         self.firsts: set[str] = set()  # queued jobs that have been first in their pools
         self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
+        self.on_loan: set[str] = set()  # placed jobs that have a `leaves_by_s`
         self.alarms: list[tuple[float, str]] = []  # a heap of jobs' `alarm_s`, some outdated
         self.set_aside: set[int] = set()  # servers
         self.found_slow: set[int] = set()  # servers
@@ -237,6 +238,7 @@ class State:
             (self.firsts, is_first and not job.claim),
             (self.hung, rows.stalled and job.is_hung),
             (self.asked_to_stop, attempt.proposal),
+            (self.on_loan, attempt.leaves_by_s and job.is_placed),
         ):
             if belongs:
                 index.add(job.id)

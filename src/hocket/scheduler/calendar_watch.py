@@ -1,0 +1,77 @@
+"""A replica's duty to the calendar: jobs make way, and broken servers are replaced.
+
+No turn of it holds the thread for long. One batch of evictions is on its way at a time, so no entry
+of the log holds more, and a slow log is not flooded.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import closing
+from typing import TypeVar
+
+from hocket.scheduler.core.calendar.approaches import Approaches
+from hocket.scheduler.core.calendar.choosing import Steps
+from hocket.scheduler.core.calendar.mending import Mender
+from hocket.scheduler.core.calendar.upkeep import LOOK_S
+from hocket.scheduler.core.servers.watchdog import SWEEP_S
+from hocket.scheduler.core.state.state import Changes
+from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.proposals import Proposals
+from hocket.scheduler.timeouts import REQUEST_S, now_s
+
+BATCH_EVERY_S = 0.15  # at most, which is about thrice the pace that is counted on
+STEPS_A_TURN = 8  # of about 3 ms
+
+Answer = TypeVar("Answer")
+
+
+async def in_turns(steps: Steps[Answer]) -> Answer:
+    with closing(steps):
+        while True:
+            try:
+                for _ in range(STEPS_A_TURN):
+                    next(steps)
+            except StopIteration as end:
+                answer: Answer = end.value
+                return answer
+            await asyncio.sleep(0)
+
+
+class CalendarWatch:
+    def __init__(
+        self,
+        log_follower: LogFollower,
+        proposals: Proposals,
+        leads: Callable[[], bool],
+        agreed_date_s: Callable[[], float],
+    ) -> None:
+        self._log_follower, self._proposals = log_follower, proposals
+        self._leads, self._agreed_date_s = leads, agreed_date_s
+        self._approaches, self._mender = Approaches(), Mender()
+
+    def changed(self, changes: Changes | None) -> None:
+        self._approaches.changed(self._log_follower.state, changes)
+        self._mender.changed(changes)
+
+    async def make_way(self) -> None:
+        approaches, looked_s = self._approaches, now_s() - LOOK_S
+        while True:
+            state, began_s = self._log_follower.state, now_s()
+            # This replica's clock may be ahead, so no job leaves before most clocks say so.
+            date_s = min(state.ledger.date_s, self._agreed_date_s())
+            if (leads := self._leads()) and began_s - looked_s >= LOOK_S:
+                looked_s = began_s
+                approaches.look_again()
+            rest_s = SWEEP_S * approaches.catch_up(state, date_s)
+            if leads and approaches.is_time(date_s):
+                batch = approaches.take(state, date_s)
+                await asyncio.gather(*(self._proposals.propose(it, REQUEST_S) for it in batch))
+                rest_s = began_s + BATCH_EVERY_S - now_s() if batch else 0.0
+            await asyncio.sleep(rest_s)
+
+    async def mend(self) -> None:
+        while True:
+            await asyncio.sleep(LOOK_S)
+            if self._leads():
+                for command in await in_turns(self._mender.search(self._log_follower.state)):
+                    await self._proposals.propose(command, REQUEST_S)
