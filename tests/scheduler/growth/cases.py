@@ -83,8 +83,9 @@ def status(site: Site, *tasks: TaskStatus, server: int = 0, **more) -> c.Reporte
     return c.Reported(server, 0, replace(Status("boot", "", f"host{server}", 9000, tasks), **more))
 
 
-def gang(job: str) -> c.GangPart:
-    return c.GangPart(0, job, 1, Bitmap.of([0, 1]), digest_of(["boot"] * 2))
+def gang(job: str, *reports: c.TaskReport) -> c.Progressed:
+    steps = c.Steps(job, 1, (0, RACK), reports)
+    return c.Progressed(0, Bitmap.of([0, RACK]), digest_of(["boot"] * 2), (steps,))
 
 
 def decided(site: Site, decision) -> c.Decided:
@@ -116,9 +117,9 @@ def regained(site: Site) -> c.RegainHistory:
     return c.RegainHistory(command.last)
 
 
-def gang_ended(site: Site) -> c.GangProgressed:
+def gang_ended(site: Site) -> c.Progressed:
     report = c.TaskReport(TaskStatus(job := running(site), 1, OK))
-    return c.GangProgressed(gang(job), (report, report))
+    return gang(job, report, report)
 
 
 def hung(site: Site) -> c.RestartHung:
@@ -242,7 +243,7 @@ def of_servers() -> dict[str, Case]:
         "a job ends": lambda it: status(it, TaskStatus(it.run(spec(), [0]), 1, OK)),
         "a reboot": lambda it: status(it, server=LENT, incarnation="new", replaces="boot"),
         "a return": lambda it: silent(it) and c.Attached(0, Bitmap.of([0]), digest_of(["boot"])),
-        "a gang is ready": lambda it: c.GangReady(gang(starting(it))),
+        "a gang is ready": lambda it: gang(starting(it)),
         "a gang ends": gang_ended,
         "a silence": lambda _: c.Detached(0, (LENT,)),
         "a roll call": lambda _: c.RollCalled(),
