@@ -68,9 +68,8 @@ class Users:
         self.within_s = WITHIN_S  # for a call's tries
         self._site = site
         self._idle: defaultdict[tuple[str, int], list[_Connection]] = defaultdict(list)
-        self._preferred = defaultdict[str, int](
-            lambda: random.randrange(len(site.replicas)) if first_replica is None else first_replica
-        )
+        self._first_replica = first_replica
+        self._preferred: dict[str, int] = {}  # the replica that last served each user
         self._room: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(CONNECTIONS_OF_A_USER)
         )
@@ -103,7 +102,8 @@ class Users:
 
     async def _insist(self, call: Call[Gives]) -> Gives | api.Problem:
         replicas, in_doubt = len(self._site.replicas), False
-        for tries, replica in enumerate(itertools.count(self._preferred[call.user]), 1):
+        first = self._preferred.get(call.user, self._first_for(call.user))
+        for tries, replica in enumerate(itertools.count(first), 1):
             patience_s = FIRST_TRY_S * 2 ** min(2, (tries - 1) // replicas)
             left_s = call.sent_s + self.within_s + routes.ANSWER_WITHIN_S - time.time()
             answer = await self.try_once(call, replica % replicas, min(patience_s, left_s))
@@ -117,6 +117,10 @@ class Users:
             if tries % replicas == 0:
                 await asyncio.sleep(random.uniform(0.5, 1) * FIRST_PAUSE_S * min(8, 2**tries // 8))
         return api.Problem("unknown", problem.message) if in_doubt else problem
+
+    def _first_for(self, user: str) -> int:
+        """The same in every run, since a few users are far busier than the rest."""
+        return sum(user.encode()) if self._first_replica is None else self._first_replica
 
     async def try_once(
         self, call: Call[Gives], replica: int, patience_s: float

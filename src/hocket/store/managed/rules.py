@@ -358,7 +358,7 @@ def _while_some_have_a_leader(
     if mine.standing == "caught up" and through is not None:
         return Promote(through)
     if relayed:
-        return Wait(_broken_links(relayed))
+        return Wait(broken_links(relayed))
     return Wait("it is catching up" if mine.standing == "behind" else "")
 
 
@@ -379,7 +379,7 @@ def _while_stopped(
     if (led := leading(view)) and not _ordered("restore", view):
         through = min(led.keys() - relayed, default=None)
         if through is None:
-            return Wait(_broken_links(relayed))
+            return Wait(broken_links(relayed))
         return Join(through, led[through].generation)
     if absent := missing(view, trust_disks):
         return Wait(_waiting_for(absent, view))
@@ -475,7 +475,7 @@ def _ordered(kind: str, view: View) -> bool:
     return any(order.kind == kind for order in _orders(view))
 
 
-def _broken_links(relayed: Collection[int]) -> str:
+def broken_links(relayed: Collection[int]) -> str:
     others = " and ".join(map(str, sorted(relayed)))
     return f"it hears of replica {others} only through others; repair the network between them"
 

@@ -37,6 +37,7 @@ from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import BootstrapProposal, Busy, Order, Running, Stop, Stopped, View
 from hocket.store.managed.seed_making import Recipe, SeedMaking
 from hocket.store.timeouts import (
+    BROKEN_LINK_S,
     FASTEST_POLL_S,
     LONGEST_POLL_GAP_S,
     ORDER_LIFE_S,
@@ -83,6 +84,7 @@ class Supervisor:
         self._stamp: object = None  # of the disk, when its position was read
         self._verdict: _Verdict | None = None
         self._stalled = self._has_yet_to_vote = False
+        self._relayed_s = 0.0  # for how long it has heard of the same members only through others
         self._changed_s = self._looked_s = self._unstranded_s = time.monotonic()
         self._leaderless_s = 0.0
         self._idle_s = 0.0  # with the same status, and no seed being made for it
@@ -303,11 +305,12 @@ class Supervisor:
             await self._janitor.tidy(health, quota_bytes)
 
     async def _look(self) -> View:
-        self._gossip = await self._peers.gossip(self._me)
+        relayed, self._gossip = self._gossip.relayed, await self._peers.gossip(self._me)
         view = self._gossip.view(self._me, self.status, len(self._site.replicas))
         before_s, self._looked_s = self._looked_s, time.monotonic()
         passed_s = min(self._looked_s - before_s, LONGEST_POLL_GAP_S)
         self._leaderless_s, self._idle_s = self._leaderless_s + passed_s, self._idle_s + passed_s
+        self._relayed_s = self._relayed_s + passed_s if relayed & self._gossip.relayed else 0.0
         if not rules.is_leaderless(self._me, view, self._site.trust_disks, self._gossip.relayed):
             self._leaderless_s = 0.0
         if self._promised and rules.is_under_way(self._promised, view):
@@ -319,7 +322,9 @@ class Supervisor:
         trust_disks, relayed = self._site.trust_disks, self._gossip.relayed
         match rules.decide(self._me, view, self._leaderless_s, trust_disks, relayed):
             case rules.Wait(why):
-                self._say(why or self._alarm())
+                # A replica that stalls for a second looks the same as a broken link at first.
+                if why != rules.broken_links(relayed) or self._relayed_s > BROKEN_LINK_S:
+                    self._say(why or self._alarm())
                 await self._stand_by(view)
                 await self._strand_no_learner(view)
                 if len(rules.leading(view)) == len(view):
