@@ -10,7 +10,8 @@ from msgspec.structs import force_setattr
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.replication import log_follower
 from hocket.scheduler.replication.log import Log
-from hocket.scheduler.timeouts import ELECTION_S, LOADER_AWAITED_S, REPLAY_S
+from hocket.scheduler.replication.rush import Rush
+from hocket.scheduler.timeouts import ELECTION_S, FAR_TOO_LONG_S, LOADER_AWAITED_S, REPLAY_S
 from hocket.store.layout import MANIFEST_KEY, open_manifest
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
@@ -61,6 +62,17 @@ def test_a_slow_one_is_cut_in_time(site):
     for _ in range(80):
         site.run(1.0)
         assert (site.world.checks.truth.ledger.position - site.saved) * site.entry_s < REPLAY_S
+
+
+def test_in_a_rush_it_may_be_longer(site, monkeypatch):
+    site.run(10.0)
+    monkeypatch.setattr(Rush, "is_on", True)
+    site.entry_s, first, tails_s = 0.02, site.world.checks.truth.ledger.position, []
+    for _ in range(120):
+        site.run(1.0)
+        entries = site.world.checks.truth.ledger.position - max(first, site.saved)
+        tails_s.append(entries * site.entry_s)
+    assert REPLAY_S < max(tails_s) < FAR_TOO_LONG_S
 
 
 def test_an_entry_that_holds_up_every_replica_deposes_nobody(site):

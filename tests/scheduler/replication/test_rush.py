@@ -38,3 +38,14 @@ def test_a_first_digest_waits_for_a_rush_but_not_for_ever(monkeypatch: pytest.Mo
         for until_s, has_digested in (19.0, False), (35.0, True):
             world.timeline.run_until(until_s)
             assert {bool(it.replica.peers.digests) for it in world.network.nodes} == {has_digested}
+
+
+def test_so_do_the_checks_of_memory_and_indexes(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(timeouts, "RUSH_AWAITED_S", 40.0)
+    with closing(World(0)) as world:
+        world.timeline.run_until(12.0)
+        monkeypatch.setattr(Rush, "is_on", True)
+        (replica := world.network.nodes[0].replica).state.found_slow.add(5)
+        for until_s, divergences in (30.0, 0), (70.0, 1):
+            world.timeline.run_until(until_s)
+            assert replica.comparison.divergences == divergences

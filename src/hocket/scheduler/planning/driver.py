@@ -48,6 +48,7 @@ from hocket.scheduler.core.state.commands import Decided, Result
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import Changes, State
+from hocket.scheduler.planning import early_briefing
 from hocket.scheduler.planning.columns import in_columns
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.feed import Feed
@@ -98,6 +99,7 @@ class Planning:
         self._briefed: tuple[int, int] | None = None  # for which `_settings`
         self._deciding_in: int | None = None  # the epoch, once the planner has taken over
         self._feed = Feed(State())
+        self._early: early_briefing.EarlyBriefing | None = None
         self._tick_s = -math.inf  # when it is to decide even with no news
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self._aside = SetAside()
@@ -114,12 +116,22 @@ class Planning:
     def changed(self, changes: Changes | None) -> None:
         epoch = self._log_follower.state.ledger.epoch
         self._epoch, self._elections = epoch, self._elections + (epoch != self._epoch)
+        if self._early:
+            self._early.note(changes, self._log_follower.position, self._settings())
         if changes is None or not self._is_briefed():
             self._briefed = None
             self._note_waiting()
         else:
             self._feed.note(changes)
         if self._leadership.leading or not self._briefed:
+            self._wake.set()
+
+    async def begin_early(self, position: int, sealed_chunks: Sequence[bytes]) -> None:
+        """For a snapshot that is about to be loaded, if it is this replica's first state."""
+        is_first = not (self._early or self._log_follower.position)
+        if is_first and sum(map(len, sealed_chunks)) >= early_briefing.LEAST_BYTES:
+            await (early := early_briefing.EarlyBriefing(position)).start(sealed_chunks)
+            self._early = early
             self._wake.set()
 
     @property
@@ -139,6 +151,13 @@ class Planning:
         return await self._explanations.ask(job.user if job else WHOLE_QUEUE, name)
 
     async def run(self) -> None:
+        try:
+            await self._keep_serving()
+        finally:
+            if self._early:
+                self._early.drop()
+
+    async def _keep_serving(self) -> None:
         while True:
             try:
                 await self._serve()
@@ -162,7 +181,9 @@ class Planning:
                 await (self._plan() if self._is_current() else self._follow())
                 continue
             self._briefed, self._measured, self.plainly = None, {}, False
-            if self._may_brief(plainly):
+            if self._early and not (plainly or self._is_loading):
+                await self._brief_early(self._early)
+            elif self._may_brief(plainly):
                 self.is_briefing = True
                 try:
                     await self._brief(plainly)
@@ -215,7 +236,24 @@ class Planning:
         borne_s = 0.0 if self._has_compiled else LOADING_BORNE_S
         return self._is_loading and self._awaited_s <= timeouts.now_s() - borne_s
 
+    async def _brief_early(self, early: early_briefing.EarlyBriefing) -> None:
+        began_s = timeouts.now_s()
+        try:
+            async for round_ in early.rounds():
+                follows = not (round_.cluster or self._leadership.leading)
+                await self._play(replace(round_, follows=follows, aside=self._aside.jobs))
+            took_s = timeouts.now_s() - began_s
+            if feed := await early.feed():
+                self._briefed, self._deciding_in, self._feed = early.settings, None, feed
+                logger.info("Briefed the planner in %.1f s, beside the loading.", took_s)
+        finally:
+            self._early = None
+            early.drop()
+
     async def _brief(self, plainly: bool) -> None:
+        if self._early:
+            self._early.drop()
+            self._early = None
         state, began_s = self._log_follower.state, timeouts.now_s()
         self._briefed, self._deciding_in, self._feed = self._settings(), None, Feed(state)
         facts = chain(in_columns(self._feed.take(state)), _measured(self._flows.take_all))

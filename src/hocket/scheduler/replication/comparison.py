@@ -42,8 +42,8 @@ HURRY = 4  # times the usual pace, for a digest that is late
 MOST_STEPS_A_TURN = 50  # of the event loop
 
 Pace = Literal[
-    "even",  # however long the loop's turns are, by taking more steps in each
-    "timely",  # likewise, and faster once the next digest is due
+    "even",  # however long the loop's turns are, by taking more steps in each; not in a rush
+    "timely",  # even in a rush, and faster once the next digest is due
     "spare",  # in the thread's spare time: a first digest has all records, while agents return
 ]
 Verdict = Literal[
@@ -75,7 +75,7 @@ class Comparison:
     def __init__(
         self, log_follower: LogFollower, peers: Peers, diverged: Callable[[], None], rush: Rush
     ) -> None:
-        self._rush = rush
+        self.rush = rush
         self._diverged = diverged
         self.divergences = 0
         self._log_follower = log_follower
@@ -112,7 +112,8 @@ class Comparison:
     async def _keep_rehashing(self) -> None:
         """So that a record which was changed in place, as by bad memory, or a wrong index shows.
 
-        That takes many seconds, so it goes on beside the digests that are due.
+        That takes many seconds, so it goes on beside the digests that are due. It makes way for a
+        rush, but not for ever.
         """
         began_s = now_s()
         while True:
@@ -152,7 +153,7 @@ class Comparison:
         digest, latest_s = None, now_s() + timeouts.RUSH_AWAITED_S
         while True:
             sample, was_readable = await self._next_sample(), digest != UNREADABLE
-            if digest is None and self._rush.is_on and now_s() < latest_s:
+            if digest is None and self.rush.is_on and now_s() < latest_s:
                 continue  # most records are about to change, and would be hashed three times
             try:
                 await self._pace(self._digester.take(sample.image), "timely" if digest else "spare")
@@ -251,10 +252,13 @@ class Comparison:
 
     async def _pace(self, work: Iterator[object], pace: Pace) -> None:
         steps, follower = 1.0, self._log_follower
+        latest_s = now_s() + timeouts.RUSH_AWAITED_S / 2  # a check has two parts
         for _ in work:
             if follower.divergence:  # it then serves nobody
                 await asyncio.sleep(0)
             elif (steps := steps - 1) < 1:
+                if pace == "even":
+                    await timeouts.until(lambda: not self.rush.is_on, latest_s - now_s())
                 rested_s = now_s()
                 await asyncio.sleep(timeouts.DIGEST_STEP_EVERY_S)
                 earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S

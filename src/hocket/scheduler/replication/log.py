@@ -15,7 +15,7 @@ that dies or is deposed while it writes leaves nothing that can pile up.
 
 import asyncio
 import secrets
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from itertools import takewhile
 from typing import Protocol
 
@@ -115,6 +115,16 @@ def _is_published(manifest: Manifest) -> Guard:
     )
 
 
+def _opened(manifest: Manifest, stored: list[Item]) -> Iterator[bytes]:
+    """One at a time, since together they are seven times as large."""
+    size_bytes = 0
+    for item in stored:
+        size_bytes += len(chunk := open_chunk(item.key, item.value))
+        yield chunk
+    if size_bytes < manifest.size_bytes:
+        raise Damaged("the store's snapshot is shorter than its manifest says")
+
+
 class Log:
     """The log's operations on the store. Any call may raise `OutcomeUnknown`."""
 
@@ -125,6 +135,8 @@ class Log:
         self._appliers = Appliers(lambda guards, writes: store.transact(guards, writes))
         self._writer = b""  # the name of the last draft that was begun here
         self.upgraded_at = 0  # the last position that an earlier release has replayed for it
+        # It is given the position and the stored chunks of a snapshot that is about to be loaded.
+        self.before_loading: Callable[[int, Sequence[bytes]], Awaitable[None]] | None = None
 
     @property
     def restored_s(self) -> int | None:
@@ -175,33 +187,35 @@ class Log:
 
         An earlier release's snapshot, or the lack of any, is followed by that release's entries.
         """
-        if (chunks := await self._chunks(manifest)) is None:
+        if (stored := await self._chunks(manifest)) is None:
             return None
-        if not chunks or old_release.is_earlier_snapshot(chunks):
+        chunks = _opened(manifest, stored)
+        if not stored or old_release.is_earlier_snapshot(
+            [open_chunk(stored[0].key, stored[0].value)]
+        ):
             entries = await self._earlier_entries(manifest.position)
-            state = await old_release.upgraded(chunks, entries, self._site_keys)
+            state = await old_release.upgraded(list(chunks), entries, self._site_keys)
             self.upgraded_at = max(self.upgraded_at, state.ledger.position)
             return state
+        if self.before_loading:
+            await self.before_loading(manifest.position, [item.value for item in stored])
         loader = Loader()
-        chunks.reverse()
-        while chunks:
-            loader.feed(chunks.pop())
+        for chunk in chunks:
+            loader.feed(chunk)
             await asyncio.sleep(0)  # so that requests are answered meanwhile
         return loader.finish()
 
-    async def _chunks(self, manifest: Manifest) -> list[bytes] | None:
+    async def _chunks(self, manifest: Manifest) -> list[Item] | None:
         """A member that lacks the snapshot may have an earlier draft's chunks under its keys."""
-        opened = []
+        stored = []
         keys = [chunk_key(manifest.position, number) for number in range(manifest.chunks)]
         for first in range(0, len(keys), CHUNKS_A_READ):
             ranges = map(Range, (MANIFEST_KEY, *keys[first : first + CHUNKS_A_READ]))
             its, *chunks = (await self._store.peek(*ranges)).ranges
             if not (its and all(chunks)) or open_manifest(its[0].value) != manifest:
                 return None
-            opened += [open_chunk(chunk.key, chunk.value) for (chunk,) in chunks]
-        if sum(map(len, opened)) < manifest.size_bytes:
-            raise Damaged("the store's snapshot is shorter than its manifest says")
-        return opened
+            stored += [chunk for (chunk,) in chunks]
+        return stored
 
     async def _earlier_entries(self, after: int) -> list[bytes]:
         """None of them follows one of today's, which an earlier release cannot read."""

@@ -168,9 +168,9 @@ def _job(stored: Any) -> Job:
 
 
 class Loader:
-    def __init__(self) -> None:
+    def __init__(self, empty: State | None = None) -> None:
         self._reader = FrameReader(_DECODER, limit_bytes=2**31)
-        self._state = State()
+        self._state = empty or State()
         self._finished: list[str] = []
 
     def feed(self, chunk: bytes) -> None:

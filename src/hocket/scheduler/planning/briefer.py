@@ -1,0 +1,91 @@
+"""What runs in the process that makes a briefing of a snapshot. See `early_briefing`.
+
+It reads the chunks from a file in memory, and adds to that the cluster, the facts of each round,
+and its feed.
+"""
+
+import gc
+import os
+import pickle
+import signal
+import sys
+from collections.abc import Iterable, Iterator
+from typing import get_args
+
+from msgspec import msgpack
+
+from hocket.model.api import JobState
+from hocket.model.planning import Fact
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.logins import Logins
+from hocket.scheduler.core.state.scripts import Scripts
+from hocket.scheduler.core.state.server import Server
+from hocket.scheduler.core.state.snapshot import Loader
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.planning.columns import in_columns
+from hocket.scheduler.planning.early_briefing import PIECE
+from hocket.scheduler.planning.feed import Feed
+from hocket.store.layout import open_chunk
+
+# Of the feed's steps, each for a record. The planner is idle for a few turns of the replica's
+# event loop between two rounds, so they are long.
+STEPS_A_ROUND = 8_000
+
+
+class Outline(State):
+    """The records, and the few indexes that a new feed reads. It lacks the others, which are most
+    of the time to load, so that reading one raises."""
+
+    def __init__(self) -> None:
+        self.ledger, self.logins, self.scripts = Ledger(), Logins(), Scripts()
+        self.jobs, self.servers, self.unheard = {}, [], set()
+        self.by_state = {name: {} for name in get_args(JobState)}
+
+    def put_job(self, job: Job, event: str | None = None) -> Job:
+        self.jobs[job.id] = job
+        if not job.array:
+            self.by_state[job.state][job.id] = job
+        return job
+
+    def put_server(self, number: int, server: Server) -> None:
+        self.servers.append(server)
+        if server.unheard:
+            self.unheard.add(number)
+
+
+def outline_of(chunks: Iterable[bytes]) -> Outline:
+    loader = Loader(outline := Outline())
+    for chunk in chunks:
+        loader.feed(chunk)
+    return outline
+
+
+def _pieces(state: State) -> Iterator[tuple[bool, bytes]]:
+    yield False, msgpack.encode(state.ledger.cluster)
+    feed, facts = Feed(state), list[Fact]()
+    for steps, fact in enumerate(in_columns(feed.take(state)), 1):
+        facts += [fact] if fact else ()
+        if facts and steps % STEPS_A_ROUND == 0:
+            yield False, msgpack.encode(facts)
+            facts = []
+    yield False, msgpack.encode(facts)
+    yield True, pickle.dumps(feed)
+
+
+def _serve(descriptor: int) -> None:
+    with open(descriptor, "r+b") as file:
+        file.seek(0)
+        state = outline_of(open_chunk(b"a chunk", it) for it in msgpack.decode(file.read()))
+        for is_last, piece in _pieces(state):
+            file.write(piece)
+            file.flush()
+            os.write(sys.stdout.fileno(), PIECE.pack(is_last, len(piece)))
+        os._exit(0)  # freeing the records would take a second
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    gc.disable()
+    _serve(int(sys.argv[1]))
