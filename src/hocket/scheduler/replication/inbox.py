@@ -17,11 +17,9 @@ from msgspec import msgpack
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal
 from hocket.scheduler.replication.waiting import Waiting
+from hocket.scheduler.timeouts import A_COMMAND_BYTE_S, ENTRY_NOISE_S, LEAST_A_BYTE_S, MOST_A_BYTE_S
 
 PEOPLE, DECISIONS, REPORTS = PARTIES = range(3)
-FIRST_GUESS_S = 0.5e-6  # for a byte of a kind that it has not met
-COSTS_S = 0.01e-6, 10e-6  # the least and the most that a byte is taken to cost
-NOISE_S = 0.002  # an entry that takes less tells nothing of its commands
 MOST_CORRECTION = 2.0  # by one entry, which something else may have made slow
 
 _decode = msgpack.Decoder(Proposal).decode
@@ -54,7 +52,7 @@ class Inbox:
     def __init__(self) -> None:
         self._lanes = [OrderedDict[str, deque[_Queued]]() for _ in PARTIES]  # in turn
         self._order = deque(PARTIES)  # each is first at times, when a proposal of any size fits
-        self._byte_s = defaultdict[type, float](lambda: FIRST_GUESS_S)
+        self._byte_s = defaultdict[type, float](lambda: A_COMMAND_BYTE_S)
         self._expected_s = defaultdict[type, float](float)  # of the last batch
 
     def __bool__(self) -> bool:
@@ -106,11 +104,11 @@ class Inbox:
     def learn(self, used_s: float) -> None:
         """The last batch took so long. Each kind is corrected by its share in what was expected."""
         expected_s = sum(self._expected_s.values())
-        if expected_s and used_s and max(expected_s, used_s) > NOISE_S:
+        if expected_s and used_s and max(expected_s, used_s) > ENTRY_NOISE_S:
             error = min(max(used_s / expected_s, 1 / MOST_CORRECTION), MOST_CORRECTION)
             for kind, own_s in self._expected_s.items():
                 byte_s = self._byte_s[kind] * error ** (own_s / expected_s)
-                self._byte_s[kind] = min(max(byte_s, COSTS_S[0]), COSTS_S[1])
+                self._byte_s[kind] = min(max(byte_s, LEAST_A_BYTE_S), MOST_A_BYTE_S)
         self._expected_s.clear()
 
     def turn_away(self, before_s: float) -> list[int]:
