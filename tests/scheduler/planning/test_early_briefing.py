@@ -15,7 +15,7 @@ from hocket.scheduler.planning import briefer, driver, early_briefing, views
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed
-from hocket.scheduler.replication.log import Log
+from hocket.scheduler.replication.log import ENTRIES_SPARED, Log
 from hocket.store.layout import seal_chunk
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.generated.site import GeneratedSite
@@ -195,7 +195,7 @@ def test_a_real_replica_starts_jobs_with_it(tmp_path, monkeypatch, caplog):
     with Served(tmp_path, 1) as served:
         job = served.client("alice").submit(JobSpec(("train",), 8)).job
         position = served.store.truth.ledger.position
-        eventually(lambda: _saved(served) >= position)
+        eventually(lambda: _saved(served) > position + ENTRIES_SPARED + 1)
     with served.again():
         eventually(lambda: "beside the loading" in caplog.text)
         served.agent(0)
