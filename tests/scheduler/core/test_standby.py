@@ -237,3 +237,15 @@ def test_a_server_that_dies_under_it_is_called_lost_as_under_a_running_job(
     site.place(job := site.submit(PAIR), 0, 1)
     fault(site)
     assert any("server1 was lost before" in it.what for it in site.state.jobs[job].history)
+
+
+def test_one_sweep_gives_up_only_so_many_launches_and_the_next_goes_on(
+    site: Driver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("hocket.scheduler.core.servers.watchdog.MOST_A_SWEEP", 3)
+    for server in range(4):
+        site.place(site.submit(JobSpec(("train",), 8)), server)
+    site.do(commands.Detached(0, (0, 1, 2, 3)))
+    watchdog = Watchdog()
+    due = [watchdog.overdue(site.state, (), second) for second in range(18)]
+    assert list(map(len, due[14:])) == [0, 3, 1, 0] and len({*due[15], *due[16]}) == 4

@@ -4,7 +4,7 @@ None of them frees a slot on which a task may have begun.
 """
 
 from collections.abc import Collection, Iterator
-from itertools import chain
+from itertools import chain, islice
 
 from hocket.scheduler.core.attempts.hangs import is_due_for_restart
 from hocket.scheduler.core.attempts.rooms import awaits_tasks_until_s
@@ -25,6 +25,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 SWEEP_S = 1.0  # how often a leader that is in touch looks
+MOST_A_SWEEP = 2000  # remedies; those that have waited longest come first
 PATIENCE_S: dict[type[Command], float] = {
     PartialRelease: 1.0,
     Detached: 1.0,  # for the agents of a replica that the leader cannot reach
@@ -52,8 +53,15 @@ class Watchdog:
             for remedy, since_s in self._since_s.items()
             if now_s - since_s >= PATIENCE_S[type(remedy)]
         ]
-        self._since_s.update(dict.fromkeys(due, now_s))
-        return list({it.job if isinstance(it, AbortGang) else it: it for it in due}.values())
+        due.sort(key=lambda it: self._since_s[it] + PATIENCE_S[type(it)])
+        taken = dict(islice({_subject(it): it for it in due}.items(), MOST_A_SWEEP))
+        self._since_s.update({it: now_s for it in due if _subject(it) in taken})
+        return list(taken.values())
+
+
+def _subject(remedy: Command) -> object:
+    """A launch is given up once, however many of its servers are in the way."""
+    return remedy.job if isinstance(remedy, AbortGang) else remedy
 
 
 def _is_saving(state: State, job: Job) -> bool:
@@ -82,6 +90,7 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
         if is_due_for_restart(state, job):
             yield RestartHung(job.id, job.attempt)
     yield from sick_to_leave(state)
-    for job in chain(state.by_state["starting"].values(), state.by_state["stopping"].values()):
+    unbegun = (job for job in state.by_state["stopping"].values() if job.latest.standby)
+    for job in chain(state.by_state["starting"].values(), unbegun):
         for server, _ in launch_obstacles(state, job):  # each has its own time
             yield AbortGang(job.id, job.attempt, server)
