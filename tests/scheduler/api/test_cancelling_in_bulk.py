@@ -13,11 +13,13 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.api import cancelling
 from hocket.scheduler.api import candidates as route
 from hocket.scheduler.core import machine
+from hocket.scheduler.core.jobs import agenda, arrays
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.history import summaries
 from hocket.site.identity import Identity
 from tests.scheduler.api.test_api import request
 from tests.scheduler.served import Served
+from tests.waiting import eventually
 
 HELD = JobSpec(("train",), hold=True)
 
@@ -110,3 +112,27 @@ def test_a_user_has_no_others_jobs_listed_or_cancelled_with_their_own(served, sm
     answer = request(served.http(Identity("user", "bob")), "POST", "/v1/cancel", asked)[1]
     assert json.loads(answer) == {"jobs": {}, "ended": jobs[1::2]}
     assert not any(alice.status(job).cancelled for job in jobs[::2])
+
+
+def test_an_array_is_not_confirmed_until_each_running_element_is_cancelled(served, monkeypatch):
+    alice = served.client("alice")
+    agents = [served.agent(number) for number in range(2)]  # noqa: F841
+    array = alice.submit(JobSpec(("train",), 1, array="0-15")).job
+    eventually(lambda: alice.status(f"{array}_15").state == "starting")
+    monkeypatch.setattr(arrays, "STOPPED_A_STEP", 1)
+    monkeypatch.setattr(agenda, "STEPS_AN_ENTRY", 0)
+    real, counts = cancelling._await_elements, []
+
+    def cancelled(state) -> int:
+        return sum(state.jobs[f"{array}_{index}"].cancelled for index in range(16))
+
+    async def once_the_agenda_works(replica, job):
+        counts.append(cancelled(replica.state))
+        monkeypatch.setattr(agenda, "STEPS_AN_ENTRY", 10)
+        has_waited = await real(replica, job)
+        counts.append(cancelled(replica.state))
+        return has_waited
+
+    with patch.object(cancelling, "_await_elements", once_the_agenda_works):
+        assert alice.cancel(array).cancelled
+    assert (counts[0], counts[-1]) == (0, 16)

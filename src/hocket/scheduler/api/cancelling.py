@@ -15,6 +15,7 @@ from hocket.model import api, routes
 from hocket.model.arrays import split_id
 from hocket.model.job_control import Cancellation, Cancellations, Cancelled
 from hocket.model.spec import JobSpec
+from hocket.scheduler import timeouts
 from hocket.scheduler.api import sets
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_summaries import summary
@@ -25,6 +26,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import recall, summaries
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.replication.proposals import UNKNOWN
 
 JOBS_A_COMMAND = 100  # whose numbers fit a line of the audit log
 RECORDS_A_WAVE = 500  # which take about 20 ms
@@ -45,7 +47,23 @@ async def cancel(call: Call[Cancellation]) -> api.JobSummary:
     if sets.named(call.replica, name := call.path["job"] if job.spec.part else job.id, job):
         await _write_cancellation(call, {name: job})
         job = await recall.find(call.replica.history, job.id)
+    if await _await_elements(call.replica, job):
+        job = await recall.find(call.replica.history, job.id)
     return summary(call.replica.state, job)
+
+
+async def _await_elements(replica: Replica, job: Job) -> bool:
+    """An array's cancellation is confirmed only once it has reached all. Says whether it waited."""
+
+    def has_reached_all() -> bool:
+        array = replica.state.jobs.get(job.id)
+        return not (array and array.array) or array.array.stopping_from is None
+
+    if not job.array or has_reached_all():
+        return False
+    if not await timeouts.until(has_reached_all, timeouts.REQUEST_S):
+        raise Refused(UNKNOWN.code, UNKNOWN.message)
+    return True
 
 
 async def _cancel_orphan(call: Call[Cancellation], name: str) -> api.JobSummary:
@@ -78,6 +96,8 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
                     del found[name]
             elif error:
                 raise error
+        for name in found.keys() - plain:
+            await _await_elements(replica, found[name])
         return await _as_they_are_now(replica, found, plain if call.input.brief else set())
     except Refused as refusal:
         if all(isinstance(it, Refused) and it.problem.code != "unknown" for it in errors):

@@ -6,7 +6,9 @@ there from the start. That is fair only if it waited behind its like, so each pr
 few. And an element that had to wait for the array's limit is queued as of now.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -20,10 +22,14 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 MOST_QUEUED = 100  # of one array and priority
+STOPPED_A_STEP = 100  # elements of an array that is cancelled
 
 
 def advance(state: State, array: Job, has_room: Callable[[State, Job], bool]) -> bool:
-    """Queues one element, or ends the array, if it is time to. Returns whether it did."""
+    """Queues one element, stops some, or ends the array, if it is time to. Says whether it did."""
+    if (first := array.progress.stopping_from) is not None:
+        _stop_some(state, array, first)
+        return True
     index, unmade, limit = state.arrays[array.id], array.progress.unmade, elements.limit_of(array)
     if not (len(index) or unmade.count):
         _end(state, array)
@@ -42,6 +48,18 @@ def advance(state: State, array: Job, has_room: Callable[[State, Job], bool]) ->
     job = replace(job, queued_uptime_s=max(since_s, job.queued_uptime_s))
     holds.enqueue(state, job, "release", "is queued")
     return True
+
+
+def _stop_some(state: State, array: Job, first: int) -> None:
+    """By index and in any state, since one that ran at the cancellation may be queued by now."""
+    indices = sorted(chain.from_iterable(state.arrays[array.id].by_state.values()))
+    some = indices[(place := bisect_left(indices, first)) : place + STOPPED_A_STEP + 1]
+    following = some.pop() if len(some) > STOPPED_A_STEP else None
+    state.put_job(replace(array, array=replace(array.progress, stopping_from=following)))
+    for index in some:
+        if not (element := state.jobs[element_id(array.id, index)]).cancelled:
+            lifecycle.cancel(state, element, array.reason)
+    state.changes.side_effects += len(some)
 
 
 def backlogs(state: State) -> dict[str, int]:

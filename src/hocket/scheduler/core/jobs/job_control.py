@@ -1,6 +1,7 @@
 """What people ask of a job, an array or one element: to cancel, hold or release it.
 
-A command for an array reaches all of its elements in one entry, so none can start in between.
+A command for an array reaches all of its elements in one entry, so none can start in between. Only
+the cancellation of an array that has many running leaves those to the `agenda`.
 """
 
 from collections.abc import Container, Iterable
@@ -18,7 +19,7 @@ from hocket.scheduler.core.jobs import (
 from hocket.scheduler.core.state import commands, credentials, elements, parts, rights
 from hocket.scheduler.core.state.array_index import unmade_state
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
 
 
@@ -47,6 +48,8 @@ def _cancel_array(
         pacing.check(state, array.user, by)
     if is_whole:
         array = replace(array, cancelled=True, reason=reason, awaits=(), unmet="")
+        if sum(len(by_state[name]) for name in PLACED) > arrays.STOPPED_A_STEP:
+            array, states = replace(array, array=replace(array.progress, stopping_from=0)), PENDING
     if unmade_state(array) in states and not (array.progress.doubt and state.awaits_a_server()):
         array = arrays.drop_unmade(state, array, reason)
     elif is_whole:  # see `adoption.advance`

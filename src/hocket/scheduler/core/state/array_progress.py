@@ -28,6 +28,7 @@ class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
     finished_s: float = 0.0  # the latest of its elements that have records
     shared_bytes: int = 0  # of the array's size, which its elements do not count again
     doubt: str = ""  # why a restore holds the unmade elements, if it does
+    stopping_from: int | None = None  # the index that its cancellation has yet to reach
 
     @property
     def dropped_count(self) -> int:
