@@ -22,7 +22,7 @@ from hocket.model.tap_api import TapSwitches, TapTrial
 from hocket.scheduler.core.calendar.changes import with_choice
 from hocket.scheduler.core.calendar.choosing import at_once
 from hocket.scheduler.core.calendar.mending import Mender
-from hocket.scheduler.core.jobs import history
+from hocket.scheduler.core.jobs import history, readings
 from hocket.scheduler.core.servers.in_bulk import digest_of
 from hocket.scheduler.core.state import calendar
 from hocket.scheduler.core.state import commands as c
@@ -123,10 +123,9 @@ def gang_ended(site: Site) -> c.Progressed:
 
 
 def hung(site: Site) -> c.RestartHung:
-    job = running(site, restarts=1)
+    job = running(site, restarts=1, restart_if_hung=True)
     for server in 0, RACK:
         site.say(server, job, looped=True, stalled_s=9999.0)
-    site.pass_time(1800)
     return c.RestartHung(job, 1)
 
 
@@ -144,6 +143,7 @@ def bad_link(site: Site) -> c.LeaveLinks:
 
 def overdue_stop(site: Site) -> c.CallOffStop:
     site.must(c.Requeue(job := running(site, **STOPPABLE), "alice"))
+    site.do(c.Detached(0, (0,)))
     site.pass_time(120)
     return c.CallOffStop(job)
 
@@ -191,7 +191,14 @@ def of_bob(site: Site, command: c.Command) -> c.Command:
 
 
 def next_hour(site: Site) -> c.Note:
-    site.wait(READING_S - site.now_s % READING_S - 0.5)
+    site.wait(READING_S - site.now_s % READING_S - 100.5)
+    site.pass_time(100)
+    site.now_s += 1
+    return c.Note("Nothing is done.")
+
+
+def end_of_hour(site: Site) -> c.Note:
+    site.wait(READING_S - site.now_s % READING_S - readings.AHEAD_S - 0.5)
     site.now_s += 1
     return c.Note("Nothing is done.")
 
@@ -315,6 +322,7 @@ def of_the_site() -> dict[str, Case]:
         "once": lambda _: c.Once("operator", b"call", c.SetShares("vision", 3), "root", "PUT /"),
         "a note": lambda _: c.Note("Nothing is done."),
         "the first entry of an hour": next_hour,
+        "an entry towards the end of an hour": end_of_hour,
         "the first entry of a leader": elected,
         "the entry after many audited changes": full_audit_log,
     }

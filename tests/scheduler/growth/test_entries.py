@@ -4,7 +4,7 @@ from typing import get_args
 
 import pytest
 
-from hocket.scheduler.core.jobs import agenda
+from hocket.scheduler.core.jobs import agenda, readings
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state.commands import Command
 from tests.known_bugs import known_bug, the_bug
@@ -26,8 +26,6 @@ KNOWN = {
     "a pool's memory": "it judges every waiting job",
     "a restore": "it marks every server, and holds every waiting job",
     "keys at hand": "it looks at every held job",
-    "the first entry of an hour": "it reads every placed job's cost",
-    "the entry after many audited changes": "it reads every placed job's cost",
 }
 
 
@@ -42,6 +40,7 @@ def work(name: str, racks: int) -> int:
 )
 def test_an_entry_takes_no_more_work_on_a_site_ten_times_as_large(name, monkeypatch):
     monkeypatch.setattr(agenda, "STEPS_AN_ENTRY", 20)  # so that even the small site has more
+    monkeypatch.setattr(readings, "JOBS_AN_ENTRY", 20)
     work(name, FEW_RACKS)  # which fills the caches
     few, many = work(name, FEW_RACKS), work(name, MANY_RACKS)
     with the_bug():

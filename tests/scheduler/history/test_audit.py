@@ -1,5 +1,8 @@
 """The audit log has each change of an operator once, in order, wherever it is kept."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from hocket.client import Refused
@@ -8,7 +11,7 @@ from hocket.model.audit import AuditQuery
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import audit as route
 from hocket.scheduler.core.state import audit, commands, snapshot
-from hocket.scheduler.history import keeper
+from hocket.scheduler.history import disk, keeper
 from hocket.site.identity import Identity
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.history.test_answers import site  # noqa: F401
@@ -70,6 +73,18 @@ def test_a_flood_of_changes_leaves_the_state_at_once_and_outlives_the_replicas(s
     with site.again() as later:
         for replica in range(3):
             assert [it.request for it in audited(later.client(replica=replica))] == wanted
+
+
+def test_a_flood_of_changes_leaves_usage_by_date_as_it_was(site, monkeypatch):  # noqa: F811
+    """Its records have no usage, and must not pass for readings of none."""
+    monkeypatch.setattr(audit, "CHANGES_A_READING", 3)
+    admin, truth = site.client(), site.store.truth
+    for number in range(7):
+        admin.call(routes.SET_QUOTA, api.Quota(number), tenant="vision")
+    eventually(lambda: truth.ledger.history.changed_in and not truth.ledger.history.readings)
+    assert len(audited(admin)) == 7
+    with closing(sqlite3.connect(next(site.data_folder(0).rglob(disk.FILE)))) as sql:
+        assert sql.execute("SELECT serial FROM readings").fetchall() == [(1,)]
 
 
 def test_a_snapshot_has_it_and_a_restore_is_noted():

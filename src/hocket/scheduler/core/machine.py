@@ -30,6 +30,7 @@ from hocket.scheduler.core.jobs import (
     forgotten_keys,
     history,
     job_control,
+    readings,
     revocations,
     updates,
 )
@@ -225,6 +226,7 @@ def apply(state: State, entry: Entry) -> Changes:
     )  # a server that is added later runs nothing
     resources.judge_sizes(state)
     history.expire(state)
+    readings.prepare(state)
     return changes
 
 

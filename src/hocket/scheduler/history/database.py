@@ -264,7 +264,8 @@ class Database:
         ends = some[0].envelope.link.serial, some[-1].envelope.link.serial
         here = {serial for (serial,) in self.sql.execute(query, ends)}
         self._charge([one for one in some if one.envelope.link.serial not in here], scripts)
-        rows, jobs, shown, readings = [], [], [], []
+        rows, jobs, shown = [], [], []
+        readings, audits = list[tuple[int, float]](), list[tuple[int, float]]()
         last_uses, blocks = {}, dict[int, tuple[float, float]]()
         for envelope, sealed, content in some:
             serial = envelope.link.serial
@@ -278,11 +279,11 @@ class Database:
                 first_s, last_s = blocks.get(block, dates)
                 blocks[block] = min(first_s, dates[0]), max(last_s, dates[1])
             else:
-                readings.append((serial, content.at_s))
+                (readings if content.has_usage else audits).append((serial, content.at_s))
         many = self.sql.executemany
         many(_DROP_SUMMARIES, [(row[0], row[0]) for row in rows if row[0] in here])
-        many("DELETE FROM jobs WHERE serial = ?", [row[:1] for row in readings])
-        many("DELETE FROM readings WHERE serial = ?", [row[:1] for row in jobs])
+        many("DELETE FROM jobs WHERE serial = ?", [row[:1] for row in readings + audits])
+        many("DELETE FROM readings WHERE serial = ?", [row[:1] for row in jobs + audits])
         many("REPLACE INTO records VALUES (?, ?, ?, ?)", rows)
         many(f"REPLACE INTO jobs VALUES (?{', ?' * 11})", jobs)
         many("REPLACE INTO summaries VALUES (?, ?, ?)", shown)

@@ -44,7 +44,7 @@ async def in_period(
     ledger = history.state.ledger
     marks, pending = ledger.history, tuple(ledger.corrections.values())
     now = _Point(math.inf, ledger.at_s, so_far)
-    recent_s = {serial: reading.at_s for serial, reading in marks.readings.items()}
+    recent_s = {serial: it.at_s for serial, it in marks.readings.items() if it.has_usage}
 
     def between(dates_s: Mapping[int, float], read: Callable[[int], Reading]) -> Totals:
         known = _Known(dates_s, marks.corrected, read, now, pending)

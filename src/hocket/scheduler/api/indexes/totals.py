@@ -13,13 +13,12 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from hocket.scheduler.api.indexes.index import Index
-from hocket.scheduler.core.state.costs import cost_of
+from hocket.scheduler.core.state.costs import line_of, repriced
 from hocket.scheduler.core.state.job import PLACED, Job
+from hocket.scheduler.core.state.lines import Line
 from hocket.scheduler.core.state.state import Changes, State
 
 Holder = tuple[str, str]  # a tenant and a user
-
-_AHEAD_S = 1000.0  # the slope of a line is taken over this
 
 
 class Held(Struct, frozen=True, gc=False):
@@ -35,13 +34,13 @@ class Held(Struct, frozen=True, gc=False):
     charged_cores: int = 0
 
     def accelerator_s(self, uptime_s: float) -> float:
-        return max(0.0, self.accelerator_us / 1e6 + self.charged_accelerators * uptime_s)
+        return Line(self.accelerator_us, self.charged_accelerators).at(uptime_s)
 
     def borrowed_s(self, uptime_s: float) -> float:
-        return max(0.0, self.borrowed_us / 1e6 + self.charged_borrowed * uptime_s)
+        return Line(self.borrowed_us, self.charged_borrowed).at(uptime_s)
 
     def core_s(self, uptime_s: float) -> float:
-        return max(0.0, self.core_us / 1e6 + self.charged_cores * uptime_s)
+        return Line(self.core_us, self.charged_cores).at(uptime_s)
 
 
 NOTHING = Held()
@@ -53,14 +52,11 @@ class Totals(Index[str]):
         self.jobs = defaultdict[Holder, dict[str, Held]](dict)
         self.with_outages: set[str] = set()  # of the placed and the queued jobs
         self._holder_of: dict[str, Holder] = {}
-        return chain(self.state.by_state["queued"], *(self.state.by_state[it] for it in PLACED))
+        queued = (it.id for it in self.state.by_state["queued"].values() if it.totals.outages.count)
+        return chain(queued, *(self.state.by_state[it] for it in PLACED))
 
     def _touched(self, changes: Changes) -> Iterable[str]:
-        yield from changes.replaced
-        for number, old in changes.replaced_servers.items():
-            server = self.state.servers[number]
-            if old.replica is None or server.replica is None:
-                yield from (task.job for task in server.tasks)
+        return repriced(self.state, changes)
 
     def _renew(self, part: str) -> None:
         if holder := self._holder_of.pop(part, None):
@@ -79,11 +75,8 @@ class Totals(Index[str]):
 
 
 def _held(state: State, job: Job) -> Held:
-    now_s, is_loan = state.ledger.uptime_s, job.spec.borrow
-    lines = []
-    for now, then in zip(cost_of(state, job), cost_of(state, job, _AHEAD_S), strict=True):
-        slope = round((then - now) / _AHEAD_S)
-        lines.append((round(1e6 * (now - slope * now_s)), slope))
+    line, is_loan = astuple(line_of(state, job)), job.spec.borrow
+    accelerators, cores = (line, (0, 0)) if job.placement.slots else ((0, 0), line)
     objects = job.state == "running" and job.latest.rows.objecting > 0
-    held, loan = job.held_accelerators, lines[0] if is_loan else (0, 0)
-    return Held(held, held * is_loan, objects, *lines[0], *loan, *lines[1])
+    held, loan = job.held_accelerators, accelerators if is_loan else (0, 0)
+    return Held(held, held * is_loan, objects, *accelerators, *loan, *cores)

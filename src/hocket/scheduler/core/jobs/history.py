@@ -1,13 +1,13 @@
 """How records leave the state for the history, and expire there. See `history_marks`."""
 
-import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from itertools import count, islice
 
 from msgspec.structs import replace
 
 from hocket.model.api import Done
+from hocket.scheduler.core.jobs import readings
 from hocket.scheduler.core.jobs.admission import credible_date_s, is_history_behind
 from hocket.scheduler.core.state import audit
 from hocket.scheduler.core.state.commands import (
@@ -17,7 +17,6 @@ from hocket.scheduler.core.state.commands import (
     RegainHistory,
     Stored,
 )
-from hocket.scheduler.core.state.costs import Cost, cost_of
 from hocket.scheduler.core.state.history_marks import (
     READING_S,
     HistoryMarks,
@@ -89,9 +88,9 @@ def drop_stored(state: State, command: Stored) -> None:
     is_same_day = head.uptime_s // day_s == now_s // day_s
     is_kept = is_first_of_all(state) or _is_first_after_a_fork(marks)
     days = marks.days[:-1] if is_same_day and not is_kept else marks.days
-    readings = {serial: one for serial, one in marks.readings.items() if serial > last}
+    kept = {serial: one for serial, one in marks.readings.items() if serial > last}
     days += (Mark(command.link, now_s, head.keys.including(dates_s), dict(ended)),)
-    state.ledger.history = replace(marks, days=days, readings=readings, uncounted=uncounted(state))
+    state.ledger.history = replace(marks, days=days, readings=kept, uncounted=uncounted(state))
 
 
 def uncounted(state: State) -> int | None:
@@ -177,10 +176,12 @@ def expire(state: State) -> None:
 
 
 def read_usage(state: State) -> None:
-    """Before the first entry of each hour does anything, or sooner for the audit log."""
-    marks = state.ledger.history
-    if state.ledger.at_s // READING_S != marks.hour or audit.wants_a_reading(marks):
-        _read(state, state.ledger.at_s)
+    """Before the first entry of each hour does anything. The audit log may not wait so long."""
+    ledger = state.ledger
+    if ledger.at_s // READING_S != ledger.history.hour:
+        _read(state, ledger.at_s)
+    elif audit.wants_a_record(ledger.history):
+        _add(state, Reading(ledger.at_s, ledger.uptime_s, {}, has_usage=False))
 
 
 def read_before_a_gap(state: State, next_s: float) -> None:
@@ -192,26 +193,22 @@ def read_before_a_gap(state: State, next_s: float) -> None:
 
 
 def _read(state: State, at_s: float) -> None:
-    ledger, marks, serial = state.ledger, state.ledger.history, last_serial(state) + 1
+    ledger = state.ledger
     corrections = tuple(it for _, it in sorted(ledger.corrections.items()))
-    reading = replace(_reading(state, at_s), changes=marks.changes, changed_in=marks.changed_in)
-    readings = marks.readings | {serial: replace(reading, corrections=corrections)}
-    marks = replace(marks, changes=(), changed_in=serial if marks.changes else marks.changed_in)
+    spent = readings.spent_so_far(state)
+    serial = _add(state, Reading(at_s, ledger.uptime_s, spent, corrections=corrections))
+    marks = ledger.history
     if corrections:
         earliest_s = min(it.since_s for it in corrections)
         marks = replace(marks, corrected=marks.corrected | {serial: earliest_s})
-    ledger.history = replace(marks, hour=int(at_s // READING_S), readings=readings)
+    ledger.history = replace(marks, hour=int(at_s // READING_S))
     ledger.corrections = {}
 
 
-def _reading(state: State, at_s: float) -> Reading:
-    """A running attempt's loss to the network is not in the log, and counts once it has ended."""
-    ledger, running = state.ledger, defaultdict[tuple[str, str, bool], list[Cost]](list)
-    for job in state.placed():
-        running[job.user, job.spec.tenant, job.spec.borrow].append(cost_of(state, job))
-    spent = {user: dict(account.spent) for user, account in ledger.accounts.items()}
-    for (user, tenant, is_loan), costs in sorted(running.items()):
-        accelerator_s, core_s = map(math.fsum, zip(*costs, strict=True))  # which are in any order
-        charged = spent[user][tenant].charged(accelerator_s, 0.0, core_s)
-        spent[user][tenant] = charged.lent(accelerator_s * is_loan)
-    return Reading(at_s, ledger.uptime_s, spent)
+def _add(state: State, reading: Reading) -> int:
+    """With the changes that wait for the audit log. Returns its serial."""
+    marks, serial = state.ledger.history, last_serial(state) + 1
+    reading = replace(reading, changes=marks.changes, changed_in=marks.changed_in)
+    marks = replace(marks, changes=(), changed_in=serial if marks.changes else marks.changed_in)
+    state.ledger.history = replace(marks, readings=marks.readings | {serial: reading})
+    return serial

@@ -1,7 +1,8 @@
 """Notes operators' changes in the entry that makes them, so none is missed or noted twice.
 
-They wait in the state for the next reading of usage, and go to the history within that. Each
-reading that has any names the one before it that has, so a search passes over all the others.
+They wait in the state for the next reading of usage, and go to the history within that. If they
+are many, they go at once, in a reading with no usage. Each reading that has any names the one
+before it that has, so a search passes over all the others.
 """
 
 from msgspec.structs import replace
@@ -27,7 +28,7 @@ def add(state: State, by: str, request: str, answer: str) -> None:
     state.ledger.history = replace(marks, changes=changes)
 
 
-def wants_a_reading(marks: HistoryMarks) -> bool:
+def wants_a_record(marks: HistoryMarks) -> bool:
     return len(marks.changes) >= CHANGES_A_READING and len(marks.readings) < MOST_EARLY_READINGS
 
 

@@ -70,6 +70,7 @@ class Reading(Struct, frozen=True, omit_defaults=True):
     changes: tuple[Change, ...] = ()  # since the last reading, oldest first
     changed_in: int = 0  # the serial of the last earlier reading that has any
     corrections: tuple[Correction, ...] = ()  # of what `spent` has gained since the last reading
+    has_usage: bool = True  # or else it is only for the audit log
 
 
 class Mark(Struct, frozen=True, array_like=True):

@@ -21,6 +21,7 @@ from hocket.scheduler.core.state.counters import ServerCounters
 from hocket.scheduler.core.state.interning import interned
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.lines import Meter
 from hocket.scheduler.core.state.links import BadCables
 from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
@@ -71,6 +72,7 @@ class State:
         self.logins = Logins()
         self.scripts = Scripts()
         self.changes = Changes()
+        self.meter: Meter | None = None  # towards the end of each hour
 
         self.by_state: dict[JobState, dict[str, Job]] = {name: {} for name in get_args(JobState)}
         self.by_key: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by user, then key
