@@ -5,6 +5,7 @@ import random
 import tracemalloc
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model import fit
 from hocket.model.calendar import Reservation
@@ -12,7 +13,8 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Placement
 from hocket.model.planning import JobView, ServerView, SiteView, Start, UsageCounted
-from hocket.planner.policies import make_planner
+from hocket.planner.policies import make_planner, phased
+from hocket.planner.policies.phased import Phased
 from hocket.planner.queueing import kinds, queue
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import Round
@@ -171,3 +173,47 @@ def _entry(draw, name, now_s, first_job):
         clocks_s=draw.choice(((0.0,), (0.0, 90.0), (-200.0, 0.0))),
         first_job=first_job,
     )
+
+
+def shared_site(users):
+    """Two pools, whose teams are all at their quotas. Each user waits with jobs of four sizes."""
+    cluster = Cluster.regular(4, 25)
+    other = replace(cluster.pools[0], name="other")
+    cluster = cluster.with_pools([cluster.pools[0], other], (0,) * 75 + (1,) * 25)
+    host, tenants = PlannerHost("hocket"), [f"team{n}" for n in range(users // 5)]
+    facts = [SiteView(quotas=dict.fromkeys(tenants, 8), usage=CHANGES["fair share"].usage)]
+    for n, tenant in enumerate(tenants):
+        holding = Request(tenant, 8, tenant=tenant)
+        facts.append(adopted(holding, Placement((n,), tuple(range(8))), 0.0))
+    for n in range(4 * users):
+        fields = {"tenant": tenants[n // 20], "user": str(n // 4), "accelerators": 1 << n % 4}
+        facts.append(queued(busy(n, **fields)))
+    host.play(Round(cluster, facts))
+    for _ in range(3):
+        steps_of_rounds(host._planner, 0.0)
+    return host._planner
+
+
+def test_the_owners_are_not_put_in_order_again_for_a_borrower(monkeypatch):
+    planner, looks = shared_site(50), []
+    monkeypatch.setattr(Phased, "in_order", lambda *given: looks.append(given) or [])
+    assert started(steps_of_rounds(planner, 0.1, short(borrow=True))[1]) == ["short"]
+    assert not looks
+
+
+def test_only_the_turns_of_a_tenant_that_has_changed_are_worked_out_again(monkeypatch):
+    planner, placed = shared_site(50), []
+    honest = queue.Queue.place
+    monkeypatch.setattr(queue.Queue, "place", lambda *given: placed.append(0) or honest(*given))
+    steps_of_rounds(planner, 5.0, queued(busy(1000, tenant="team0", user="0")))
+    assert len(placed) <= 21
+
+
+def test_pools_take_turns_when_one_has_used_up_a_round(monkeypatch):
+    monkeypatch.setattr(phased, "WEIGHED_PER_CALL", 1)
+    planner = shared_site(5)
+    for n in range(4):
+        planner.tell(short(f"default{n}"))
+        planner.tell(short(f"other{n}", pool="other"))
+    rounds = [started(planner.decide(1.0)) for _ in range(6)]
+    assert rounds == [[f"{pool}{n}"] for n in range(3) for pool in ("default", "other")]

@@ -14,7 +14,7 @@ from msgspec import Struct
 MASKS_KEPT = 512
 
 
-class ServerSet(Struct, frozen=True, array_like=True, gc=False):
+class ServerSet(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
     """Two are equal only if they are divided alike. Those that are only a mask always are."""
 
     mask: bytes = b""  # a bit for each server, the lowest first; the last byte is not 0

@@ -45,6 +45,7 @@ __all__ = ["ENDING_S", "TICK_S", "Job", "Planner"]
 
 TICK_S = 60.0
 ENDING_S = 30.0  # for so long a task that outlasts its peers is taken to be ending too
+CLAIMS_FRESH_S = 1.0  # for so long other pools go by this one's claims, while nothing changes
 SEEKING_DEPTH = 30  # jobs of each line, for which islands are searched
 
 
@@ -77,6 +78,7 @@ class Planner(ABC):
         self.lender = Lender(self.slots, self.calendar, self._scene)
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
+        self.is_spent = False  # and that was as much as a whole round may take
         self._has_news = True  # since a policy last looked for jobs to start
         self._leads = False  # it has begun to decide, so the plans in the log are its own
         self._max_wait_s = math.inf  # of fair share
@@ -94,6 +96,8 @@ class Planner(ABC):
         self._order_names()
         # Since the last round, whether servers have other equipment, and have come or gone.
         self._is_resized = self._has_other_servers = False
+        self._heard = 0  # facts that bear on the owners' order
+        self._claims: tuple[object, float, dict[str, list[Request]]] = None, -math.inf, {}
         self._was_behind = False  # the queue, so its front may have lacked some jobs
 
     @abstractmethod
@@ -189,6 +193,7 @@ class Planner(ABC):
             self._follow_job(view)
 
     def _follow_job(self, view: JobView) -> None:
+        self._heard += 1
         name, request, placed = view.job, view.request, view.placed
         whole = placed if placed and not placed.still_on else None
         if (job := self.running.get(name)) and not (whole and job.is_at(whole, self._leads)):
@@ -248,7 +253,7 @@ class Planner(ABC):
         self._has_news |= old != new
 
     def _follow_servers(self, view: ServerView) -> None:
-        self._has_news, silent = True, self.slots.silent
+        self._has_news, self._heard, silent = True, self._heard + 1, self.slots.silent
         equipment = view.cores, view.memory_gib, view.has_runtime
         for server in view.servers:
             self._is_resized |= self.slots.fleet.equip(server, *equipment)
@@ -259,7 +264,7 @@ class Planner(ABC):
                 self._has_other_servers = True
 
     def _follow_site(self, view: SiteView) -> None:
-        self._has_news = True
+        self._has_news, self._heard = True, self._heard + 1
         if view.cluster:
             self._grow(view.cluster)
         for link, gbps in view.link_gbps.items():
@@ -367,6 +372,21 @@ class Planner(ABC):
         """The foremost waiting jobs that could fit, in the order in which they claim quotas."""
         return filter(self._could_fit, self.queue.front(1))
 
+    def claims(self, now_s: float) -> dict[str, list[Request]]:
+        """By tenant, the foremost waiting jobs that claim its quota, in order."""
+        scenery, (known, known_s, claims) = self._scenery(now_s), self._claims
+        if scenery != known or not 0 <= now_s - known_s < CLAIMS_FRESH_S:
+            lines = self.quota_lines(self.in_order(now_s))
+            found = {name: [it.request for it in own if it.claims] for name, own in lines.items()}
+            claims = {tenant: own for tenant, own in found.items() if own}
+            self._claims = scenery, now_s, claims
+        return claims
+
+    def _scenery(self, now_s: float) -> object:
+        """It changes with all that `in_order` goes by, but for the time."""
+        changes = self.slots.changes, self.queue.changes, self._promises.changes
+        return self._heard, changes, self._promises.returning(now_s)
+
     def claims_quota(self, request: Request) -> bool:
         """A job that excludes most servers could wait for ever, so it claims only with room."""
         may_wait = self.slots.is_choosy(request) or self.slots.is_shut_out(request)
@@ -386,9 +406,6 @@ class Planner(ABC):
         if self.calendar.entries:
             front = map(self._in_time, front)
 
-        def could_hold(job: Request) -> bool:
-            return slots.could_hold(job, returning) if _has_constraints(job) else job.fewest <= most
-
         def at_its_largest(job: Request) -> Request:
             if _has_constraints(job):
                 return slots.at_its_largest(job, returning)
@@ -397,7 +414,11 @@ class Planner(ABC):
         fitting = {
             each.name: at_its_largest(each) if each.min_accelerators else each
             for each in (*self._promises.promised(self.queue), *front)
-            if could_hold(each) or slots.is_shut_out(each)
+            if (
+                each.fewest
+                <= (slots.most_ever(each, returning) if _has_constraints(each) else most)
+                or slots.is_shut_out(each)
+            )
         }
         jobs = sorted(fitting.values(), key=lambda each: (-each.priority, slots.is_choosy(each)))
         if not self.calendar.entries:
@@ -482,7 +503,7 @@ class Planner(ABC):
         return wants
 
     def _found_an_island(self) -> None:
-        self._has_news = True
+        self._has_news, self._heard = True, self._heard + 1
 
     def quota_lines(self, requests: Iterable[Request]) -> dict[str, list[InLine]]:
         """By tenant, those of these jobs that its quota could hold. They are given in order.

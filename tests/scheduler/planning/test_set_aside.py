@@ -19,7 +19,7 @@ from tests.scheduler.planning.test_loading import leading, until
 PLANTED_HOST = """
 import runpy
 from hocket.planner.estimation.estimator import Estimator
-from hocket.planner.planner import Planner
+from hocket.planner.queueing.kinds import Kinds
 
 def planted(kind, name):
     sound = getattr(kind, name)
@@ -39,7 +39,7 @@ runpy.run_module("hocket.scheduler.planning.planner_host", run_name="__main__")
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize(
     ("place", "condition", "runs"),
-    [("Estimator, 'matrices'", "request.mesh", True), ("Planner, '_marked'", "True", False)],
+    [("Estimator, 'matrices'", "request.mesh", True), ("Kinds, 'add'", "True", False)],
     ids=["in a decision, by its mesh", "whenever it is told of it"],
 )
 def test_it_is_set_aside_and_says_so(tmp_path, monkeypatch, place, condition, runs):

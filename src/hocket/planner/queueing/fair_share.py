@@ -12,14 +12,14 @@ is the sum of its users' levels, divided by its shares. Levels act in three ways
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from operator import attrgetter
-from typing import Any
+from collections.abc import Container, Iterable, Iterator, Mapping
+from operator import is_
+from typing import Any, NamedTuple
 
 from hocket.model.job import Request
 from hocket.model.planning import UsageCounted
 from hocket.planner.queueing.promise import Promises, counted_wait_s
-from hocket.planner.queueing.queue import Queue, User, user_of
+from hocket.planner.queueing.queue import FRONTS_KEPT, Place, Queue, User, user_of
 from hocket.planner.slots import Slots
 
 CONSIDERED = 1000  # jobs, shared between tenants and then users, but at least one from each line
@@ -28,6 +28,15 @@ STEEPNESS = 10.0  # a level 1% above the lowest takes about so many percent off 
 EXCESS = 1.2  # times what they are due: a user who holds more gives way
 
 _ByUser = Mapping[User, list[Request]]
+_Turn = tuple[int, float, float, Place, Request]  # -priority, its tenant's level, and its user's
+
+
+class _Turns(NamedTuple):
+    """One tenant's, and all that they follow from."""
+
+    fronts: list[list[Request]]  # by user
+    charges: object
+    in_order: list[_Turn]
 
 
 class FairShare:
@@ -36,6 +45,7 @@ class FairShare:
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._held: Counter[User] = Counter()
         self._weights: dict[User, float] = {}
+        self._turns: dict[str, dict[tuple[int, int], _Turns]] = {}  # by tenant, and as fronts are
 
     @property
     def is_on(self) -> bool:
@@ -58,13 +68,41 @@ class FairShare:
         queue = self._queue
         if not self._site.on:
             return queue.front(depth)
-        users, jobs = Counter(tenant for tenant, _ in queue.users), list[Request]()
+        tenants, turns = defaultdict[str, list[User]](list), list[_Turn]()
         for user in queue.users:
-            jobs += queue.front(depth, CONSIDERED // len(users) // users[user[0]], user)
+            tenants[user[0]].append(user)
         users_s, tenants_s = self._charges_s()
-        jobs = self._in_turns(sorted(jobs, key=queue.place), user_of, users_s, {})
-        jobs = self._in_turns(jobs, attrgetter("tenant"), tenants_s, self._site.shares)
-        return self._passed_over(now_s) + jobs
+        self._turns = {tenant: self._turns.get(tenant, {}) for tenant in tenants}
+        for tenant, users in tenants.items():
+            size = depth, CONSIDERED // len(tenants) // len(users)
+            charges_s = {user: users_s[user] for user in users}
+            turns += self._turns_of(tenant, size, tenants_s[tenant], charges_s)
+        return self._passed_over(now_s) + [turn[-1] for turn in sorted(turns)]
+
+    def _turns_of(
+        self, tenant: str, size: tuple[int, int], charged_s: float, users_s: dict[User, float]
+    ) -> list[_Turn]:
+        """They are worked out again only for a tenant whose jobs or usage have changed."""
+        queue, advance_s, known = self._queue, self._advance_s, self._turns[tenant]
+        fronts, shares = (
+            [queue.front(*size, it) for it in users_s],
+            self._site.shares.get(tenant, 1),
+        )
+        charges, old = (charged_s, users_s, shares, advance_s), known.get(size)
+        if old and old.charges == charges and all(map(is_, old.fronts, fronts)):
+            return old.in_order
+        own, turns = [], []
+        for front, level_s in zip(fronts, users_s.values(), strict=True):
+            for job in front:
+                own.append((-job.priority, level_s, queue.place(job), job))
+                level_s += advance_s * job.accelerators
+        for priority, level_s, place, job in sorted(own):
+            turns.append((priority, charged_s / shares, level_s, place, job))
+            charged_s += advance_s * job.accelerators
+        if size not in known and len(known) >= FRONTS_KEPT:
+            del known[next(iter(known))]
+        known[size] = _Turns(fronts, charges, turns)
+        return turns
 
     def note_next(self, jobs: Iterable[Request], now_s: float) -> None:
         """Begins the maximum wait of each user's foremost job, also in each reservation.
@@ -148,19 +186,6 @@ class FairShare:
             users_s[user] += self._advance_s * self._held[user]
             tenants_s[user[0]] += users_s[user]
         return users_s, tenants_s
-
-    def _in_turns(
-        self,
-        jobs: list[Request],
-        whose: Callable[[Request], Any],
-        charged_s: dict[Any, float],
-        shares: Mapping[Any, int],
-    ) -> list[Request]:
-        levels, advance_s = {}, self._advance_s
-        for job in jobs:
-            levels[job.name] = -job.priority, charged_s[owner := whose(job)] / shares.get(owner, 1)
-            charged_s[owner] += advance_s * job.accelerators
-        return sorted(jobs, key=lambda job: levels[job.name])
 
     def _weigh(self, own: _ByUser, now_s: float) -> None:
         """A claim grows with its wait. That is to count only between one user's jobs."""

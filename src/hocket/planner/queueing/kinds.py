@@ -20,8 +20,8 @@ from hocket.planner.masks import all_of
 from hocket.planner.name_order import NameOrder
 from hocket.planner.queueing.calendar import Calendar
 
-KINDS_A_ROUND = 4_000  # this and the next take about 0.1 s each
-JOBS_A_ROUND = 20_000
+KINDS_A_ROUND = 2_000  # this and the next take about 0.05 s each
+JOBS_A_ROUND = 6_000
 OUTDATED_KEPT = 256  # looks
 
 

@@ -18,9 +18,10 @@ from hocket.model.job import Request
 from hocket.planner.queueing.kinds import JOBS_A_ROUND, Kinds, Marks
 
 LONGEST_FRONT = 4096  # jobs
+FRONTS_KEPT = 4  # of one user, by their depth and length
 EDITS_IN_PLACE = 64  # of a line between two readings; after more it is sorted anew
 
-_Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arrival, and name
+Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arrival, and name
 Line = tuple[int, int, object]  # a priority, a size, and whatever else sets its jobs apart
 User = tuple[str, str]  # a tenant, and a user's name
 EVERYBODY: User = "", ""
@@ -34,27 +35,27 @@ def user_of(request: Request) -> User:
 class _Line:
     user: User
     key: Line
-    places: dict[str, _Place] = field(default_factory=dict)
-    _sorted: list[_Place] | None = None
+    places: dict[str, Place] = field(default_factory=dict)
+    _sorted: list[Place] | None = None
     _edits: int = 0
 
-    def in_order(self) -> list[_Place]:
+    def in_order(self) -> list[Place]:
         if self._sorted is None:
             self._sorted = sorted(self.places.values())
         self._edits = 0
         return self._sorted
 
-    def add(self, place: _Place) -> None:
+    def add(self, place: Place) -> None:
         self.places[place[-1]] = place
         if (places := self._edited()) is not None:
             insort(places, place)
 
-    def remove(self, place: _Place) -> None:
+    def remove(self, place: Place) -> None:
         del self.places[place[-1]]
         if (places := self._edited()) is not None:
             del places[bisect_left(places, place)]
 
-    def _edited(self) -> list[_Place] | None:
+    def _edited(self) -> list[Place] | None:
         """An edit in place moves the rest of the line."""
         self._edits += 1
         if self._edits > EDITS_IN_PLACE:
@@ -64,7 +65,7 @@ class _Line:
 
 @dataclass(eq=False, slots=True)
 class _Waiting:
-    place: _Place
+    place: Place
     request: Request
     marks: Marks
     line: _Line
@@ -75,12 +76,13 @@ class Queue:
         self.kinds = kinds
         self._jobs: dict[str, _Waiting] = {}
         self._lines: dict[User, dict[Line, _Line]] = {}
-        self._fronts: dict[User, tuple[int, int, list[Request]]] = {}  # until the lines change
+        self._fronts: dict[User, dict[tuple[int, int], list[Request]]] = {}  # until lines change
         self._is_split = False
         self._apart: Container[str] = ()
         self._arrivals = count()
         self._astray: dict[str, None] = {}  # jobs that may belong in another line
         self._remarked: dict[str, None] = {}  # since the last `catch_up`
+        self.changes = 0  # that may alter a front
         self.accelerators = 0  # that all of them ask for
         self.by_tenant = Counter[str]()  # the same
 
@@ -104,13 +106,17 @@ class Queue:
     def names(self) -> Collection[str]:
         return self._jobs.keys()
 
-    def place(self, request: Request) -> _Place:
+    def place(self, request: Request) -> Place:
         return self._jobs[request.name].place
 
     def front(self, depth: int, most: int = LONGEST_FRONT, user: User = EVERYBODY) -> list[Request]:
-        if self._fronts.get(user, ())[:2] != (depth, most):
-            self._fronts[user] = depth, most, self._front(depth, most, self._lines.get(user, {}))
-        return self._fronts[user][2]
+        """It is the very same list until the user's lines change."""
+        if (front := self._fronts.get(user, {}).get((depth, most))) is None:
+            front = self._front(depth, most, self._lines.get(user, {}))
+            if len(known := self._fronts.setdefault(user, {})) >= FRONTS_KEPT:
+                del known[next(iter(known))]
+            known[depth, most] = front
+        return front
 
     def _front(self, depth: int, most: int, own: dict[Line, _Line]) -> list[Request]:
         """The first jobs of every line, in order.
@@ -120,11 +126,11 @@ class Queue:
         """
         lines = [line.in_order() for line in own.values()]
         if sum(min(depth, len(line)) for line in lines) > most:
-            alike = defaultdict[tuple[int, object], list[_Place]](list)
+            alike = defaultdict[tuple[int, object], list[Place]](list)
             for (_, size, rest), line in zip(own, lines, strict=True):
                 alike[size, rest] += line[:depth]
             depth = max(1, most // len(alike))
-            lines = [heapq.nsmallest(depth, places) for places in alike.values()]
+            lines = list(map(sorted, alike.values()))
         places = sorted(place for line in lines for place in line[:depth])
         return [self._read(place[-1]) for place in places]
 
@@ -160,6 +166,7 @@ class Queue:
         if self.kinds.is_behind:
             self._astray.update(dict.fromkeys(self.kinds.take_changed()))
             self._fronts.clear()
+            self.changes += 1
             for name in watched:
                 self.get(name)
         self._move_some()
@@ -190,22 +197,25 @@ class Queue:
         if marks is not job.marks:
             job.request, job.marks = self._with(marks, job.request), marks
             self._remarked[name] = None
-            self._fronts.pop(job.line.user, None)
+            self._outdate(job.line.user)
         return job.request
 
     def _line_for(self, request: Request, marks: Marks) -> _Line:
-        """The front of its user's lines is then out of date."""
-        self._fronts.pop(user := user_of(request) if self._is_split else EVERYBODY, None)
+        self._outdate(user := user_of(request) if self._is_split else EVERYBODY)
         own, key = self._lines.setdefault(user, {}), self._line_by(marks, request)
         return own.get(key) or own.setdefault(key, _Line(user, key))
 
-    def _leave(self, line: _Line, place: _Place) -> None:
-        self._fronts.pop(line.user, None)
+    def _leave(self, line: _Line, place: Place) -> None:
+        self._outdate(line.user)
         line.remove(place)
         if not line.places:
             del self._lines[line.user][line.key]
             if not self._lines[line.user]:
                 del self._lines[line.user]
+
+    def _outdate(self, user: User) -> None:
+        self._fronts.pop(user, None)
+        self.changes += 1
 
     def _with(self, marks: Marks, request: Request) -> Request:
         return marks.on(request)

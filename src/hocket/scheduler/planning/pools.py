@@ -86,6 +86,7 @@ class Pools:
         self._standings: dict[str, Standing] = {}  # of waiting jobs
         self._max_wait_s = math.inf  # of fair share
         self._now_s = 0.0
+        self._due: list[_Pool] = []  # those that the last round had no time for
         self.busy = False
 
     @property
@@ -120,7 +121,9 @@ class Pools:
         for pool in self._pools.values():
             pool.planner.catch_up(now_s)
         claims = {pool: self._claims(pool, now_s) for pool in self._pools.values()}
-        for pool in claims:
+        due, is_resumed = self._due or list(claims), bool(self._due)
+        while due:
+            pool = due.pop(0)
             self._allow(pool, self._allowances(pool, claims))
             pool.planner.lender.lent_elsewhere = self._lent_outside(pool)
             pool.planner.short_of_quota = self._short_of_quota(claims)
@@ -129,8 +132,12 @@ class Pools:
                 self._note(decision)
                 decisions.append(pool.part.decision_outside(decision))
             claims[pool] = self._claims(pool, now_s)
+            if pool.planner.is_spent:
+                break
+        self._due = due
         changed = [self._allow(pool, self._allowances(pool, claims)) for pool in claims]
         self.busy = any(pool.planner.busy for pool in claims) or bool(decisions and any(changed))
+        self.busy |= bool(due) or is_resumed
         return decisions
 
     def stand_by(self) -> None:
@@ -179,9 +186,7 @@ class Pools:
 
     def _claims(self, pool: _Pool, now_s: float) -> dict[str, list[Request]]:
         """By tenant, the foremost waiting jobs that its quota could hold, in order."""
-        lines = pool.planner.quota_lines(pool.planner.in_order(now_s)) if self._quotas else {}
-        claims = {tenant: [it.request for it in own if it.claims] for tenant, own in lines.items()}
-        return {tenant: own for tenant, own in claims.items() if own}
+        return pool.planner.claims(now_s) if self._quotas else {}
 
     def _with_others(self, pool: _Pool, claims: _Claims, line: list[InLine]) -> Iterator[InLine]:
         """A tenant's line in one pool, with those claims of the others that count there."""
