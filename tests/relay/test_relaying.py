@@ -461,13 +461,23 @@ async def test_a_revoked_relay_is_not_heard_and_lets_its_agents_go(scene):
     assert not scene.site.state.servers[0].problem
 
 
+def call(home, relay):
+    link, uplink = RelayLink(home, home.authenticator), relay.new_link(0)
+    link.connection_made(Wire(Identity.relay(0)))
+    uplink.connection_made(up := Wire(Identity.replica(0)))
+    uplink.flush()
+    link.data_received(up.take())
+
+
 @in_a_scene
-async def test_a_relay_that_runs_twice_is_named(scene):
-    with TestCase().assertLogs(RelayLink.__module__) as logs:
-        RelayLink(home := scene.homes[0], home.authenticator).connection_made(
-            Wire(Identity.relay(0))
-        )
-    assert "Relay 0 has called twice" in logs.output[0]
+async def test_a_relay_is_named_if_it_runs_twice_and_not_if_it_calls_or_starts_again(scene):
+    home, second = scene.homes[0], Relay(0, relays=1, replicas=3)
+    with TestCase().assertNoLogs("hocket", "WARNING"):
+        call(home, scene.relay)
+        call(home, second)
+    with TestCase().assertLogs("hocket", "WARNING") as logs:
+        call(home, scene.relay)
+    assert "Relay 0 runs twice" in logs.output[0]
 
 
 @in_a_scene

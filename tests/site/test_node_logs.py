@@ -1,6 +1,7 @@
 """A node's log has a traceback only for a fault of its own."""
 
 import asyncio
+import gc
 import logging
 import select
 import socket
@@ -66,8 +67,31 @@ def test_a_call_that_is_given_up_as_its_handshake_ends_leaves_no_traceback(
     assert not caplog.records
 
 
+def test_a_call_that_is_given_up_as_the_other_end_hangs_up_leaves_no_traceback(
+    site: Site, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def dial(listener: socket.socket, turns: int) -> None:
+        loop, tls = asyncio.get_running_loop(), client_context(site, Identity.replica(0))
+        call = loop.create_task(
+            loop.create_connection(asyncio.Protocol, *listener.getsockname(), ssl=tls)
+        )
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        with listener.accept()[0] as other:
+            other.shutdown(socket.SHUT_WR)
+            call.cancel()
+            await asyncio.wait([call])
+
+    for turns in 1, 2, 3:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            uvloop.run(dial(listener, turns))
+    gc.collect()
+    assert not caplog.records
+
+
 def test_other_errors_of_the_loop_are_logged(caplog: pytest.LogCaptureFixture) -> None:
     log = logging.getLogger("asyncio")
     log.error("Fatal error on SSL protocol", exc_info=RuntimeError("a protocol's own mistake"))
     log.error("Exception in callback", exc_info=RuntimeError("the handler is closed"))
-    assert len(caplog.records) == 2
+    log.error("Future exception was never retrieved", exc_info=KeyError())
+    assert len(caplog.records) == 3

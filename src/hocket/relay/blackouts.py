@@ -10,6 +10,7 @@ stay. It is a guess, which a server's next ping undoes.
 import math
 from collections.abc import Collection, Iterator
 from itertools import groupby
+from operator import attrgetter
 from statistics import median
 from typing import Protocol, TypeVar
 
@@ -22,10 +23,8 @@ LEAST_LATE = 32  # in a row. A rack has fewer at one relay
 
 
 class Pinging(Protocol):
+    server: int
     heard_s: float
-
-    @property
-    def server(self) -> int: ...
 
 
 Agent = TypeVar("Agent", bound=Pinging)
@@ -54,7 +53,7 @@ def _in_dark_rows(agents: Collection[Agent]) -> Iterator[Agent]:
     if len(last_s := [agent.heard_s for agent in agents if agent.heard_s < late_s]) < LEAST_LATE:
         return
     dark_s = median(last_s) + PING_EVERY_S  # by when they were off, since they missed that ping
-    in_order = sorted(agents, key=lambda agent: agent.server)
+    in_order = sorted(agents, key=attrgetter("server"))
     for _, neighbours in groupby(in_order, lambda agent: agent.heard_s < dark_s):
         row = list(neighbours)
         if sum(agent.heard_s < late_s for agent in row) >= LEAST_LATE:

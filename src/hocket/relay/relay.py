@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import secrets
 import time
 from typing import NoReturn
 
@@ -11,7 +12,7 @@ from hocket.model.relays import FIRST_RELAY, Parcel, in_order_for
 from hocket.relay.agents import Agents, Held
 from hocket.relay.uplink import Uplink
 from hocket.scheduler import timeouts
-from hocket.scheduler.agents.relay_messages import Answers, CallRoll, Hail, Hailed, Roll
+from hocket.scheduler.agents.relay_messages import Answers, CallRoll, Hailed, Roll
 from hocket.scheduler.telemetry.collector import Collector
 from hocket.scheduler.telemetry.inlet import Measures
 from hocket.scheduler.timeouts import now_s
@@ -26,6 +27,7 @@ class Relay:
         self.agents = Agents(self.collector.inlet)
         self._replicas = in_order_for(me, range(replicas))  # as it prefers them
         self._others = [FIRST_RELAY + relay for relay in range(relays) if relay != me]
+        self._life = secrets.randbits(62)
         self._links: dict[int, Uplink] = {}  # by holder
         self._home: Uplink | None = None
         self._in_touch_s = -math.inf
@@ -64,7 +66,7 @@ class Relay:
         return self.in_touch and any(other in link.admitted for link in self._links.values())
 
     def new_link(self, holder: int) -> Uplink:
-        return Uplink(holder, self._links, self._hear)
+        return Uplink(holder, self._links, self._hear, self._life)
 
     async def run(self) -> NoReturn:
         while True:
@@ -152,4 +154,4 @@ class Relay:
         self._hailed_s = now_s()
         unreached = tuple(sorted({*self._replicas, *self._others} - self._links.keys()))
         for link in list(self._links.values()):
-            link.put(Hail(now_s(), unreached))
+            link.hail(unreached)

@@ -23,7 +23,11 @@ class Uplink(Batching[Answers, Up]):
     """It is among `live` from its first answer until it closes."""
 
     def __init__(
-        self, holder: int, live: dict[int, "Uplink"], hear: Callable[["Uplink", Answers], None]
+        self,
+        holder: int,
+        live: dict[int, "Uplink"],
+        hear: Callable[["Uplink", Answers], None],
+        life: int,
     ) -> None:
         super().__init__(AGENT_PROTOCOL, FrameReader(TO_RELAY, MAX_BATCH_BYTES), MAX_BATCH_BYTES)
         self.holder = holder
@@ -34,10 +38,14 @@ class Uplink(Batching[Answers, Up]):
         self.opened_s = self.heard_s = now_s()
         self._live = live
         self._hear = hear
+        self._life = life
 
     def opened(self, credential: Credential) -> bool:
-        self.put(Hail(now_s()))
+        self.hail()
         return str(credential.identity) == holder_name(self.holder)
+
+    def hail(self, unreached: tuple[int, ...] = ()) -> None:
+        self.put(Hail(now_s(), unreached, self._life))
 
     def received(self, message: Answers) -> None:
         self.heard_s, self.stamp = now_s(), (message.epoch, message.position)

@@ -33,8 +33,14 @@ class _Sentences(logging.Formatter):
 
 
 def _is_news(record: logging.LogRecord) -> bool:
-    """uvloop closes a call that is given up just as it connects, but may finish its handshake."""
+    """uvloop closes a call that is given up just as it connects, but may finish its handshake.
+
+    If the other end has hung up by then, as a busy relay does, nobody is left to hear of that.
+    """
     error = record.exc_info and record.exc_info[1]
+    if error and record.getMessage().startswith("Future exception was never retrieved"):
+        places = [frame.f_code.co_name for frame, _ in traceback.walk_tb(error.__traceback__)]
+        return places[:1] != ["uvloop.loop.SSLProtocol._on_handshake_complete"]
     was_closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
     return not (was_closed and record.getMessage().startswith("Fatal error on SSL protocol"))
 

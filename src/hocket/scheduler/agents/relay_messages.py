@@ -30,6 +30,7 @@ class _Item(Struct, frozen=True, tag=True, array_like=True, gc=False):
 class Hail(_Item, frozen=True):
     sent_s: float
     unreached: tuple[int, ...] = ()  # the replicas and relays that do not answer it, as holders
+    life: int = 0  # drawn as its process started
 
 
 class Lodge(_Item, frozen=True):

@@ -1,6 +1,7 @@
 """The relays as one replica sees them: which are connected, and which have a home."""
 
 import asyncio
+import logging
 import math
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -22,6 +23,8 @@ from hocket.scheduler.timeouts import (
 )
 from hocket.site.identity import Credential
 from hocket.site.relay_passes import Signer
+
+logger = logging.getLogger(__name__)
 
 JOINS_A_SLICE = 384
 
@@ -50,6 +53,7 @@ class Relays:
         self._homeless_s: dict[int, float] = {}  # since when, by holder
         self._last_homeless_s: dict[int, float] = {}  # by relay
         self._last_mismatch_s: dict[int, float] = {}  # when it called, from another release
+        self._lives: dict[int, tuple[int, ...]] = {}  # by relay, its last two processes
         self._unready_s = now_s()
         self._joining = deque[int]()  # relays, in the order of their turns
 
@@ -87,6 +91,13 @@ class Relays:
 
     def note_another_release(self, relay: int) -> None:
         self._last_mismatch_s[relay] = now_s()
+
+    def note_life(self, relay: int, life: int) -> None:
+        """A relay may call again, or be restarted. But a replaced process never returns."""
+        if (known := self._lives.get(relay, ()))[-1:] != (life,):
+            if life in known:
+                logger.warning("Relay %d runs twice. Stop one.", relay)
+            self._lives[relay] = *known[-1:], life
 
     def may_hide_for_s(self, server: int) -> float:
         """How long its relays may keep a sound server silent.

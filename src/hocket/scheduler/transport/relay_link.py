@@ -68,7 +68,6 @@ class RelayLink(Batching[list[Up], Down]):
                 logger.warning("Turned away relay %d, whose credentials are void.", relay)
             return False
         if old := relays.links.get(relay):
-            logger.warning("Relay %d has called twice. If it runs twice, stop one.", relay)
             old.close()
         self._relay, relays.links[relay] = relay, self
         self.replica.collectors.relays[FIRST_RELAY + relay] = self.put
@@ -92,7 +91,8 @@ class RelayLink(Batching[list[Up], Down]):
                     self._join(item)
                 case items.Closed(stream) if agent := self._agents.pop(stream, None):
                     agent.end_session()
-                case items.Hail(sent_s, unreached):
+                case items.Hail(sent_s, unreached, life):
+                    self.replica.relays.note_life(self._relay, life)
                     self.unreached = unreached
                     admitted = frozenset(it.credential for it in self.replica.relays.links.values())
                     self.put(items.Hailed(sent_s, self.replica.clock(), admitted, self._new_pass()))
