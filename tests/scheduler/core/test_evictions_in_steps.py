@@ -28,6 +28,7 @@ def test_a_successor_goes_on_where_the_snapshot_was():
     told = site.count("stopping")
     validate(site.state)
     site.fail_over()
+    site.do()
     assert len(site.do().replaced) == 1 + site.count("stopping") - told > 1
     site.work_off(0.5)
     assert site.state.jobs[owner].claim.ready_s == site.now_s + GRACE_S
@@ -45,10 +46,20 @@ def test_an_outage_does_not_make_the_untold_overdue():
 def test_no_more_are_evicted_for_an_owner_that_will_not_start(how):
     site = LentSite(20)
     owner = site.take_back()
-    told = site.count("stopping")
     site.do(commands.Cancel(owner, "bob") if how == "cancelled" else commands.Drain(19, "repair"))
+    told = site.count("stopping")
     site.work_off(0.5)
     assert site.count("stopping") == told < len(site.borrowers)
+
+
+def test_no_more_are_evicted_after_a_restore():
+    site = LentSite(20)
+    site.take_back()
+    told = site.count("stopping")
+    site.fail_over()
+    site.do(commands.Restored(2_000_000_000))
+    site.work_off()
+    assert site.count("stopping") == told
 
 
 def test_a_borrower_that_has_yet_to_be_told_ends_no_claim():

@@ -92,7 +92,7 @@ class Charges:
             self._check_late_records(state, command)
         self._note_bulk(state, command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
-        only_marks = isinstance(command, Restored)
+        only_marks = isinstance(command, Restored) and not any(it.departed for it in self._servers)
         assert not only_marks or booked == self._booked, "usage: a restore booked some"
         for name in () if only_marks else adopted:
             self._check_adoption(self._all_jobs.get(name), state.jobs[name])

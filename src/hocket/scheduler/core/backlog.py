@@ -6,7 +6,7 @@ due, the leader appends entries without a pause.
 
 from hocket.scheduler.core.attempts import departures, loans
 from hocket.scheduler.core.calendar import loan_review
-from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.state import State, Tally
 
 
 def is_due(state: State) -> bool:
@@ -14,8 +14,13 @@ def is_due(state: State) -> bool:
     return bool(ledger.agenda or ledger.loan_review or state.evicting) or departures.are_due(state)
 
 
-def work(state: State) -> None:
-    """After an entry's commands, which may have made some of it needless."""
-    loans.go_on_evicting(state)
-    departures.book_some(state)
+def work(state: State, is_election: bool) -> None:
+    """Once, before an entry's commands. An election's may be a restore, which ends all claims."""
+    if state.tally.position == (position := state.ledger.position):
+        return
+    state.tally = Tally(position)
     loan_review.go_on(state)
+    if not is_election:
+        loans.go_on_evicting(state)
+        departures.book_some(state)
+        state.tally = Tally(position)  # the commands have their own

@@ -184,7 +184,7 @@ def apply(state: State, entry: Entry) -> Changes:
     resources.note_former_sizes(state)
     measuring.note_entry(state, entry)
     downtime.note_entry(state, entry)
-    if entry.epoch != ledger.epoch:
+    if is_election := entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
         changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
@@ -200,6 +200,7 @@ def apply(state: State, entry: Entry) -> Changes:
     _ring_alarms(state)
     bad_servers.try_again(state)
     bad_links.try_again(state)
+    backlog.work(state, is_election)
     _follow_up(state)
     if entry.void:
         bars.note(state, entry.void)
@@ -218,8 +219,7 @@ def apply(state: State, entry: Entry) -> Changes:
         if ledger.agenda or changes.claimed or changes.parts:
             _follow_up(state)
     changes.suspects = entry.proposals
-    backlog.work(state)
-    if resources.note_growth(state) or ledger.agenda or changes.claimed or changes.parts:
+    if resources.note_growth(state):
         _follow_up(state)
     ledger.recovery.quotas_in_doubt = (
         state.quotas_in_doubt

@@ -61,6 +61,9 @@ class Loans(Feature):
             self._may_go = {stop.job} if job and job.spec.borrow else set()
         elif isinstance(command, MakeWay):
             self._may_go = {command.job}
+        if command is None:  # the backlog goes on with what a start began
+            claims = (it.claim for it in queued.values() if it.claim and it.claim.untold)
+            self._may_go |= {job for it in claims for job in self._on(it.placement)}
         self._running = {it.id: it.attempt for it in state.placed() if not it.stop_cause}
 
     def after(self, command, result):
@@ -91,8 +94,10 @@ class Loans(Feature):
         servers, there = job.claim.placement.servers, self._on(job.claim.placement)
         is_whole = all(self.state.servers[number].usable for number in servers)
         assert there or not is_whole, "loans: an owner waits though its borrowers have gone"
+        told = replace(job.claim.placement, servers=servers[: len(servers) - job.claim.untold])
         for other in map(self.state.jobs.get, there):
-            assert other.spec.borrow and other.stop_cause, "loans: a claimed slot is not being left"
+            is_leaving = other.stop_cause or other.id not in self._on(told)
+            assert other.spec.borrow and is_leaving, "loans: a claimed slot is not being left"
 
     def acts_on(self, job):
         return job.spec.borrow or (job.id, job.attempt) in self._evictors

@@ -34,8 +34,8 @@ def take(state: State, reports: list[Report], held_s: float, loss: float) -> lis
     if not (job and can_wait(job)):
         return reports
     is_awaited = len(state.claims_on) >= WIDE_START and reports[0][2] in state.claims_on
-    if not is_awaited and state.changes.booked < BOOKED_AT_ONCE:
-        state.changes.booked += 1
+    if not is_awaited and state.tally.bookings < BOOKED_AT_ONCE:
+        state.tally.bookings += 1
         return reports
     return [it for it in reports if not _depart(state, job, it, held_s, loss)]
 

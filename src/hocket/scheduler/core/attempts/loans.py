@@ -63,17 +63,12 @@ def evict(state: State, jobs: Iterable[Job], cause: Cause, reason: str) -> None:
             vacating.vacate(state, job, cause, reason)
 
 
-def tell_borrowers(
-    state: State, owner: str, placement: Placement, untold: int, spent: int = 0
-) -> int:
-    """Evicts them from its last `untold` servers, and returns how many of those are left.
-
-    `spent` is how many of the entry's evictions do not count against the bound.
-    """
-    changes, reason = state.changes, f"job {owner} needs the accelerators it borrowed"
-    while untold and changes.evictions < spent + EVICTIONS_AN_ENTRY:
+def tell_borrowers(state: State, owner: str, placement: Placement, untold: int) -> int:
+    """Evicts them from its last `untold` servers, and returns how many of those are left."""
+    tally, reason = state.tally, f"job {owner} needs the accelerators it borrowed"
+    while untold and tally.evictions < EVICTIONS_AN_ENTRY:
         there = in_the_way(state, Placement((placement.servers[-untold],), placement.slots))
-        changes.evictions += sum(job.latest.width for job in there if job.state != "stopping")
+        tally.evictions += sum(job.latest.width for job in there if job.state != "stopping")
         evict(state, (job for job in there if job.spec.borrow), "owner", reason)
         untold -= 1
     return untold
@@ -81,10 +76,9 @@ def tell_borrowers(
 
 def go_on_evicting(state: State) -> None:
     """Small claims go first, so that none waits for a wide one."""
-    spent = state.changes.evictions
     claims = [(claim, name) for name in state.evicting if (claim := state.jobs[name].claim)]
     for claim, name in sorted(claims, key=lambda each: (each[0].untold, each[1])):
-        untold = tell_borrowers(state, name, claim.placement, claim.untold, spent)
+        untold = tell_borrowers(state, name, claim.placement, claim.untold)
         state.changes.side_effects += claim.untold - untold
         if untold == claim.untold:
             return

@@ -58,10 +58,17 @@ class Changes:
     doubted: list[str] = field(default_factory=list)  # held jobs that may now be known not to run
     claimed: list[int] = field(default_factory=list)  # changed servers whose claims await a look
     parts: dict[str, None] = field(default_factory=dict)  # of sets, that await a look
-    evictions: int = 0  # tasks of borrowers that it has told to leave for owners
-    booked: int = 0  # attempts whose ends its commands have booked, though they could wait
     side_effects: int = 0  # about how many jobs it changed that no command named
     suspects: tuple[Proposal, ...] = ()  # that are to blame, if it raises now
+
+
+@dataclass
+class Tally:
+    """How much an entry has done of the work that could go to the `backlog`."""
+
+    position: int = 0
+    evictions: int = 0  # tasks of borrowers that it has told to leave for owners
+    bookings: int = 0  # attempts whose ends it has booked as they were reported
 
 
 class State:
@@ -85,6 +92,7 @@ class State:
         self.dropped = 0  # elements that were cancelled before they had records
         self.dependents: dict[str, OrderedDict[str, None]] = {}  # by the job that they wait for
         self.agenda_steps = 0, 0  # an entry's position, and how many were taken in it
+        self.tally = Tally()
         self.held_by_restore: set[str] = set()  # jobs
         self.partly_gone: set[str] = set()  # jobs that could be partly released
         self.with_lost_peers: set[str] = set()  # jobs
