@@ -5,13 +5,16 @@ from contextlib import asynccontextmanager
 from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.api import PoolSettings
+from hocket.model.planning import Fact
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.planning import briefer, driver, early_briefing, views
+from hocket.scheduler.planning.columns import in_columns
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed
@@ -180,8 +183,12 @@ def test_an_outline_gives_the_briefing_that_the_whole_state_does(seed):
     def check(site):
         if site.state.ledger.position % 10 == 0:
             chunks = list(snapshot.encode(site.state))
-            outline, whole = briefer.outline_of(chunks), loaded(chunks)
-            assert list(Feed(outline).take(outline)) == list(Feed(whole).take(whole))
+            cluster, *rounds, _ = (piece for _, piece in briefer.pieces(chunks))
+            told = [fact for it in rounds for fact in msgpack.decode(it, type=list[Fact])]
+            whole = loaded(chunks)
+            due = msgpack.encode(list(filter(None, in_columns(Feed(whole).take(whole)))))
+            assert told == msgpack.decode(due, type=list[Fact])
+            assert cluster == msgpack.encode(whole.ledger.cluster)
             checked.append(len(whole.jobs))
 
     checked = []

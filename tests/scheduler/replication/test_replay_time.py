@@ -121,3 +121,36 @@ def test_a_record_that_changes_while_it_is_written_spoils_the_snapshot(site, mon
     while not leader.comparison.divergences and site.world.timeline.now_s < 30:
         site.run(0.1)
     assert leader.comparison.divergences and not site.saved
+
+
+def test_the_first_to_have_started_does_not_wait_for_a_leader_that_is_starting(site, monkeypatch):
+    async def load_slowly(log, manifest):
+        state = await load(log, manifest)
+        await asyncio.sleep(20.0 if log is nodes[leader].replica._log else 5.0)
+        return state
+
+    site.entry_s, load, nodes = 0.05, Log.load_snapshot, site.world.network.nodes
+    site.run(30.0)
+    site.entry_s, leader = 0.0, site.leader
+    monkeypatch.setattr(Log, "load_snapshot", load_slowly)
+    for number in range(3):
+        nodes[number].crash()
+        nodes[number] = Node(number, CLUSTER, site.world.network, site.world.store)
+    site.run(5.0 + ELECTION_S / 2)
+    assert site.leader != leader
+
+
+def test_nor_does_one_that_starts_slowly_depose_a_leader_that_lives(site, monkeypatch):
+    async def load_slowly(log, manifest):
+        state = await load(log, manifest)
+        await asyncio.sleep(5.0)
+        return state
+
+    site.entry_s, load, nodes = 0.05, Log.load_snapshot, site.world.network.nodes
+    site.run(30.0)
+    site.entry_s, epoch = 0.0, site.world.checks.truth.ledger.epoch
+    monkeypatch.setattr(Log, "load_snapshot", load_slowly)
+    nodes[number := (site.leader + 1) % 3].crash()
+    nodes[number] = Node(number, CLUSTER, site.world.network, site.world.store)
+    site.run(10.0)
+    assert nodes[number].replica.has_caught_up and site.world.checks.truth.ledger.epoch == epoch

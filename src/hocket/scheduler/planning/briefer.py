@@ -54,15 +54,15 @@ class Outline(State):
             self.unheard.add(number)
 
 
-def outline_of(chunks: Iterable[bytes]) -> Outline:
-    loader = Loader(outline := Outline())
+def pieces(chunks: Iterable[bytes]) -> Iterator[tuple[bool, bytes]]:
+    """The cluster goes ahead, so that the planner is made meanwhile."""
+    loader = Loader(state := Outline())
     for chunk in chunks:
+        had_servers = bool(state.servers)
         loader.feed(chunk)
-    return outline
-
-
-def _pieces(state: State) -> Iterator[tuple[bool, bytes]]:
-    yield False, msgpack.encode(state.ledger.cluster)
+        if state.servers and not had_servers:
+            yield False, msgpack.encode(state.ledger.cluster)
+    assert state.servers, "the cluster has not come whole yet"
     feed, facts = Feed(state), list[Fact]()
     for steps, fact in enumerate(in_columns(feed.take(state)), 1):
         facts += [fact] if fact else ()
@@ -76,12 +76,13 @@ def _pieces(state: State) -> Iterator[tuple[bool, bytes]]:
 def _serve(descriptor: int) -> None:
     with open(descriptor, "r+b") as file:
         file.seek(0)
-        state = outline_of(open_chunk(b"a chunk", it) for it in msgpack.decode(file.read()))
-        for is_last, piece in _pieces(state):
+        chunks = (open_chunk(b"a chunk", it) for it in msgpack.decode(file.read()))
+        for is_last, piece in pieces(chunks):
             file.write(piece)
             file.flush()
             os.write(sys.stdout.fileno(), PIECE.pack(is_last, len(piece)))
-        os._exit(0)  # freeing the records would take a second
+            if is_last:
+                os._exit(0)  # freeing the records would take a second
 
 
 if __name__ == "__main__":

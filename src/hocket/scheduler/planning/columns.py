@@ -1,9 +1,7 @@
 """Facts by the column, since a briefing has one for each of 100,000 jobs or more."""
 
 from collections.abc import Hashable, Iterable, Iterator
-from functools import lru_cache
 from itertools import starmap
-from typing import Any
 
 from msgspec.structs import astuple, fields
 
@@ -14,8 +12,10 @@ JOBS_A_FACT = 250
 VALUES_KEPT = 8192
 
 _SELDOM_ALIKE = {"name", "number", "submit_s"}
-_WORTH_SHARING = [
-    it.name not in _SELDOM_ALIKE and it.type not in (bool, int) for it in fields(Request)
+# For each field that is worth sharing, the first value seen that equals another.
+_FIRSTS = [
+    None if it.name in _SELDOM_ALIKE or it.type in (bool, int) else dict[Hashable, Hashable]()
+    for it in fields(Request)
 ]
 
 
@@ -46,18 +46,17 @@ def interned_requests(requests: Iterable[Request]) -> Iterator[Request]:
 
     It works on whole columns, so that no line of Python runs for each value.
     """
-    columns = zip(_WORTH_SHARING, zip(*map(astuple, requests), strict=True), strict=False)
-    shared = (_firsts_equal(column) if is_worth else column for is_worth, column in columns)
-    return starmap(Request, zip(*shared, strict=True))
+    columns = zip(*map(astuple, requests), strict=True)
+    return starmap(Request, zip(*map(_shared, columns, _FIRSTS), strict=True))
 
 
-def _firsts_equal(values: tuple[Hashable, ...]) -> Iterable[Hashable]:
+def _shared(
+    values: tuple[Hashable, ...], firsts: dict[Hashable, Hashable] | None
+) -> Iterable[Hashable]:
+    if firsts is None:
+        return values
+    if len(firsts) > VALUES_KEPT:
+        firsts.clear()
     if values[0] == values[-1] and values.count(values[0]) == len(values):
-        return (_first_equal(values[0]),) * len(values)
-    return map(_first_equal, values)
-
-
-@lru_cache(VALUES_KEPT, typed=True)
-def _first_equal(value: Hashable) -> Any:
-    """The first value seen that equals this one."""
-    return value
+        return (firsts.setdefault(values[0], values[0]),) * len(values)
+    return list(map(firsts.setdefault, values, values))

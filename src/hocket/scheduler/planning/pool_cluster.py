@@ -5,7 +5,7 @@ is planned for a part of its links, in proportion to what its servers there can 
 enforces that split, and jobs of different pools take no turns with each other.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
@@ -132,10 +132,11 @@ class PoolCluster:
 
 def _gbps_by_rack_and_pod(cluster: Cluster, servers: Iterable[int]) -> list[dict[int, float]]:
     gbps: list[dict[int, float]] = [defaultdict(float), defaultdict(float)]
-    for server in servers:
-        pool = cluster.pool_of(server)
-        for totals, place in zip(gbps, cluster.place_of(server), strict=True):
-            totals[place] += pool.server_gbps if pool.accelerators_per_server else 0.0
+    numbers = cluster.pool_numbers or (0,) * cluster.servers
+    for (rack, number), count in Counter((cluster.rack_of[n], numbers[n]) for n in servers).items():
+        pool, pod = cluster.pools[number], cluster.pod_of[rack] if cluster.pod_of else 0
+        for totals, place in zip(gbps, (rack, pod), strict=True):
+            totals[place] += count * pool.server_gbps if pool.accelerators_per_server else 0.0
     return gbps
 
 
@@ -144,5 +145,7 @@ def _placement(placement: Placement, number: _Number) -> Placement:
 
 
 def _plan(plan: Plan, number: _Number) -> Plan:
+    if not plan.pins:
+        return plan
     pins = (Pin(number(pin.source), number(pin.destination), pin.spines) for pin in plan.pins)
     return replace(plan, pins=tuple(pins))

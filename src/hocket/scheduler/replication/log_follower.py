@@ -44,7 +44,8 @@ MEAN_ENTRY_BYTES = 16 * 1024
 BURST_BYTES = 32_000_000
 SIDE_EFFECT_BYTES = 100  # so that a short log that takes long to apply is cut by a snapshot too
 READ_BYTES_A_SECOND = 50_000_000  # from the store, as only a replay must
-BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps it from catching up
+BYTES_A_TURN = 500_000  # of the event loop, at most
+REPLAYS_SHARE = 4  # times what all else took in a turn, so that callers cannot keep it from ending
 
 
 class Tail(NamedTuple):
@@ -299,7 +300,7 @@ class LogFollower:
     async def _catch_up(self) -> bool:
         with _reading(self.position), suppress(OutcomeUnknown, _Halted):
             position = self.position
-            head = await self._log.head(position)
+            head, read_s = await self._log.head(position), now_s()
             if head < position:
                 logger.error(
                     "The store ends at position %d, but this replica has seen %d. It will answer "
@@ -316,6 +317,8 @@ class LogFollower:
                     await self._settle(self._held)
                 elif not (await self._read_entries() or await self._read_snapshot()):
                     return False
+            if self.current_s == -math.inf and self.position == head:
+                self.advanced_s = read_s  # the log may have stood still all through its start
             self._take_early()
             if (self.position, self.state.ledger.epoch) == (position + 1, epoch):
                 # A leader that died while appending leaves one entry, which is no sign of life.
@@ -349,12 +352,14 @@ class LogFollower:
         self._entries_a_read = min(2 * limit, MOST_ENTRIES_A_READ)
         if entries and is_earlier_entry(entries[0]):
             return await self._load(await self._log.manifest())
-        turn_ends_bytes = self.log_bytes + BYTES_A_TURN
+        since, began_s, turn_s = self.applied, self._thread_s(), timeouts.REPLAY_TURN_S
         for entry in entries:
             self._take_if_next(entry)
-            if self.log_bytes > turn_ends_bytes:
+            rested_s = self._thread_s()
+            if rested_s - began_s > turn_s or self.applied.since(since).size_bytes > BYTES_A_TURN:
                 await asyncio.sleep(0)
-                turn_ends_bytes = self.log_bytes + BYTES_A_TURN
+                since, began_s = self.applied, self._thread_s()
+                turn_s = max(timeouts.REPLAY_TURN_S, REPLAYS_SHARE * (began_s - rested_s))
         return bool(entries)
 
     async def _read_snapshot(self) -> bool:
