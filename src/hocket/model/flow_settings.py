@@ -34,6 +34,8 @@ _COMMENT = patterns.lazy(r"(?<!\S)#.*")
 
 def assigned_in(text: str) -> dict[str, str]:
     """The settings in a script or a command. One that is only unset is empty."""
+    if not _MAY_NAME_ONE.search(text):
+        return {}
     code = _COMMENT.sub("", "\n".join(filter(_MAY_NAME_ONE.search, text.split("\n"))))
     unset = re.findall(_NAME, " ".join(_UNSETTING.findall(code)))
     return dict.fromkeys(unset, "") | dict(_ASSIGNMENT.findall(code))

@@ -22,7 +22,7 @@ from hocket.site.authority import issue
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from tests.scheduler.served import Served, request
-from tests.waiting import eventually
+from tests.waiting import DEADLINE_S, eventually
 
 MOST_FILES = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 
@@ -137,6 +137,25 @@ def test_a_revoked_certificate_uses_none_of_its_replacements_share(tmp_path: Pat
         with patch.object(shares, "UNMEASURED_S", 3600.0):
             assert request(thief, "GET", "/metrics")[0] == 429
         assert request(owner, "GET", "/metrics")[0] == 200
+
+
+def test_a_submission_that_is_in_the_log_is_answered_though_its_user_is_over_the_limit(monkeypatch):
+    used_s = [0.0]
+    clocks = SimpleNamespace(monotonic=lambda: used_s[0], thread_time=lambda: used_s[0])
+    monkeypatch.setattr(shares, "time", clocks)
+
+    async def submit() -> str:
+        used_s[0] += 3600.0
+        await asyncio.sleep(0)
+        return "acknowledged"
+
+    async def play() -> str:
+        kind = server._kind(server.SUBMITS, request)
+        async with asyncio.timeout(DEADLINE_S):
+            return await shares.Shares().serve("alice", kind, submit)
+
+    request = SimpleNamespace(content_length=500, content=SimpleNamespace(is_eof=lambda: True))
+    assert asyncio.run(play()) == "acknowledged"
 
 
 def test_requests_that_were_let_in_together_do_not_all_run_before_one_is_charged(monkeypatch):

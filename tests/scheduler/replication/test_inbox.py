@@ -12,6 +12,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import (
     Cancel,
     Decided,
+    MakeWay,
     Once,
     Proposal,
     Reported,
@@ -53,6 +54,13 @@ def test_a_bystander_is_in_the_next_entry_and_the_bulk_keeps_its_order(kind, cou
     while inbox:
         taken += take(inbox)
     assert taken == bulk
+
+
+@pytest.mark.parametrize("kind", BULK)
+def test_the_calendar_waits_for_no_bulk_work(kind) -> None:
+    inbox, make_way = Inbox(), MakeWay("1", 1)
+    add(inbox, [*map(BULK[kind], range(5_000)), make_way])
+    assert make_way in take(inbox)
 
 
 def test_hundreds_of_users_leave_the_agents_their_third() -> None:

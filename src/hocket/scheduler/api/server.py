@@ -80,7 +80,9 @@ SURVEYS = {
         routes.SHARES,
     )
 } | {"GET /metrics"}
+SUBMITS = f"{routes.SUBMIT.method} {routes.SUBMIT.path}"
 BULKY_BYTES = 4096  # of a submission
+UNBLOCKED_BYTES = 32 * 1024  # unsent; half of what pauses a writer, which leaves room for headers
 
 _BEGAN_S = web.RequestKey("began_s", float)
 _WAITS_TO_SEND = web.RequestKey("waits_to_send", bool)
@@ -133,9 +135,11 @@ def _waited_s(request: web.Request) -> float:
 
 
 def _kind(label: str, request: web.Request) -> Kind:
-    if label == f"{routes.SUBMIT.method} {routes.SUBMIT.path}":
+    if label == SUBMITS:
         size_bytes = request.content_length
-        return "bulky" if size_bytes is None or size_bytes > BULKY_BYTES else "plain"
+        if size_bytes is None or size_bytes > BULKY_BYTES:
+            return "bulky"
+        return "brief" if request.content.is_eof() else "plain"
     if label == f"{routes.CANCEL_SEVERAL.method} {routes.CANCEL_SEVERAL.path}":
         return "bulky"
     return "survey" if label in SURVEYS else "plain"
@@ -180,7 +184,7 @@ class _Server:
 
     async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
         """Handles a request within one overall time limit, besides those of its several steps."""
-        credential = self._authenticate(request, may_be_a_server=route in routes.FOR_HOOKS)
+        credential = self._authenticate(request, route)
         self._check_not_halted("unavailable")
         self._services.replica.check_caught_up()
         is_sure = False
@@ -249,7 +253,9 @@ class _Server:
     def _admits(self, credential: Credential) -> bool:
         return self._services.authenticator.admits(credential, self._services.replica.clock())
 
-    def _authenticate(self, request: web.Request, may_be_a_server: bool = False) -> Credential:
+    def _authenticate(
+        self, request: web.Request, route: Route[Any, Any] | None = None
+    ) -> Credential:
         credential = request[_CREDENTIAL]
         if credential is None and "Origin" in request.headers:
             raise Refused("unauthenticated", "a web page must show a token")
@@ -259,7 +265,7 @@ class _Server:
             raise Refused("unauthenticated", "these credentials have expired or been revoked")
         if not (
             credential.identity.is_person
-            or (may_be_a_server and credential.identity.role == "server")
+            or (credential.identity.role == "server" and route in routes.FOR_HOOKS)
         ):
             raise Refused("forbidden", f"the API is for people, not for {credential.identity}")
         return credential
@@ -277,7 +283,9 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
             raise Refused("malformed", f"a {route.method} takes its fields in its body, as JSON")
         if request.get(_WAITS_TO_SEND) and request.transport:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        async with nullcontext() if request.content.is_eof() else asyncio.timeout(REQUEST_S):
+        if request.content.is_eof() and 0 < (request.content_length or 0) <= route.most_bytes:
+            return _from_json(request.content.read_nowait(), route.takes)
+        async with asyncio.timeout(REQUEST_S):
             body = await request.clone(client_max_size=route.most_bytes).read()
         return _from_json(body, route.takes)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
@@ -324,13 +332,24 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Sends the answer within the caller's limit, so that unread answers cannot pile up."""
     response = await _handle(request, handler)
     try:
-        async with asyncio.timeout(SENDING_S):
+        async with (
+            nullcontext() if _goes_at_once(request, response) else asyncio.timeout(SENDING_S)
+        ):
             await response.prepare(request)
             await response.write_eof()
     except OSError:
         if request.transport:
             request.transport.abort()
     return response
+
+
+def _goes_at_once(request: web.Request, response: web.StreamResponse) -> bool:
+    """If so it needs no timer."""
+    body = response.body if isinstance(response, web.Response) else None
+    if not (isinstance(body, bytes) and request.transport):
+        return False
+    unsent_bytes = request.transport.get_write_buffer_size() + len(body)
+    return unsent_bytes < UNBLOCKED_BYTES
 
 
 def _no_route(request: web.Request) -> str:

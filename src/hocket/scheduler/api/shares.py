@@ -14,7 +14,8 @@ for a second is refused after all, with the reason for the wait, which need not 
 
 A *survey* is a request that reads the whole cluster. A caller gets one at a time, and it is made in
 slices. A *bulky* request may put many bytes into the log, whose pace is limited. A caller gets two
-at a time, so that other users' commands never wait behind more.
+at a time, so that other users' commands never wait behind more. A *brief* request does little
+after its first stretch, and so never waits again, which would keep its place from the next.
 """
 
 import asyncio
@@ -30,7 +31,7 @@ from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.timeouts import OVER_LIMIT_WAIT_S, now_s
 
 Item = TypeVar("Item")
-Kind = Literal["plain", "survey", "bulky"]
+Kind = Literal["plain", "brief", "survey", "bulky"]
 
 MOST_OF_A_PERSON = 64
 MOST_BULKY_OF_A_PERSON = 2
@@ -49,7 +50,7 @@ ITEMS_A_SLICE = 250
 class _Share:
     def __init__(self) -> None:
         self.room: dict[Kind, asyncio.Semaphore] = {
-            "plain": asyncio.Semaphore(MOST_OF_A_PERSON),
+            **dict.fromkeys(("plain", "brief"), asyncio.Semaphore(MOST_OF_A_PERSON)),
             "survey": asyncio.Semaphore(),
             "bulky": asyncio.Semaphore(MOST_BULKY_OF_A_PERSON),
         }
@@ -87,7 +88,7 @@ class Shares:
 
     async def serve(self, caller: str, kind: Kind, work: Callable[[], Awaitable[Item]]) -> Item:
         share = self._of[caller]
-        room = share.room[kind]
+        room, paced = share.room[kind], None if kind == "brief" else share
 
         def charge(used_s: float) -> None:
             share.charge(used_s * self._price(used_s))
@@ -95,13 +96,13 @@ class Shares:
         charge(UNMEASURED_S)
         if not (room.locked() or self._in_service.locked() or share.overdrawn_s > 0):
             async with room, self._in_service:  # with no timer, since nothing has to wait
-                return await _metered(work(), share, charge)
+                return await _metered(work(), paced, charge)
         try:
             async with asyncio.timeout(OVER_LIMIT_WAIT_S) as waiting, room:
                 await share.await_credit()
                 async with self._in_service:
                     waiting.reschedule(None)
-                    return await _metered(work(), share, charge)
+                    return await _metered(work(), paced, charge)
         except TimeoutError:
             if not waiting.expired():
                 raise
@@ -113,18 +114,19 @@ class Shares:
 
     def _price(self, used_s: float) -> float:
         """By what factor the thread's time is dearer. It rises while all together use too much."""
-        excess_s = max(0.0, (self._all_paid_s - now_s()) * SHARE_OF_ALL) + min(used_s, BURST_S)
-        self._all_paid_s = now_s() + min(excess_s, MOST_EXCESS_S) / SHARE_OF_ALL
+        at_s = now_s()
+        excess_s = max(0.0, (self._all_paid_s - at_s) * SHARE_OF_ALL) + min(used_s, BURST_S)
+        self._all_paid_s = at_s + min(excess_s, MOST_EXCESS_S) / SHARE_OF_ALL
         return max(1.0, excess_s / FREE_EXCESS_S)
 
 
 @types.coroutine
 def _metered(
-    work: Awaitable[Item], share: _Share, charge: Callable[[float], None]
+    work: Awaitable[Item], share: _Share | None, charge: Callable[[float], None]
 ) -> Generator[Any, Any, Item]:
     """Await the work, and charge for each stretch between its waits.
 
-    Requests that were let in together may wake together, so each stretch awaits credit anew.
+    Requests that were let in together may wake together, so each stretch awaits the share's credit.
     """
     steps = work.__await__()
     resume: Callable[[Any], Any] = steps.send
@@ -145,7 +147,8 @@ def _metered(
                 resume, given = steps.send, (yield awaited)
             except Exception as error:
                 resume, given = steps.throw, error
-            yield from share.await_credit().__await__()
+            if share and share.overdrawn_s > 0:
+                yield from share.await_credit().__await__()
         except BaseException as error:  # it is cancelled
             resume, given = steps.throw, error
 

@@ -127,6 +127,8 @@ class Keeper:
 
     def users_over_quota(self) -> list[str]:
         """On the disks of most replicas."""
+        if not (self._over_quota or any(held.over_quota for held, _ in self._told.values())):
+            return []
         users = Counter(user for held in self._holdings().values() for user in held.over_quota)
         return sorted(user for user, disks in users.items() if 2 * disks > self._peers.replicas)
 

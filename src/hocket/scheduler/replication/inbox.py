@@ -12,59 +12,70 @@ from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from msgspec import msgpack
+from msgspec import Raw, Struct, msgpack
 
-from hocket.scheduler.core.state import commands
-from hocket.scheduler.core.state.commands import Command, Proposal
+from hocket.scheduler.core.state.commands import Cancel, Decided, Once, Proposal
 from hocket.scheduler.replication.waiting import Waiting
 from hocket.scheduler.timeouts import A_COMMAND_BYTE_S, ENTRY_NOISE_S, LEAST_A_BYTE_S, MOST_A_BYTE_S
 
 PEOPLE, DECISIONS, REPORTS = PARTIES = range(3)
 MOST_CORRECTION = 2.0  # by one entry, which something else may have made slow
 
-_decode = msgpack.Decoder(Proposal).decode
+
+class _Head(Struct, array_like=True):
+    """How any command begins."""
+
+    kind: str
+    first_field: Raw = Raw()
+
+
+class _Skimmed(Struct, array_like=True):
+    """A `Proposal`, most of which is not decoded."""
+
+    ticket: int
+    command: _Head
+
+
+_skim, _decode = msgpack.Decoder(_Skimmed).decode, msgpack.Decoder(Proposal).decode
 
 
 class _Queued(NamedTuple):
     waiting: Waiting
     ticket: int
-    kind: type
+    kind: str
 
 
-def _lane_of(command: Command) -> tuple[int, str]:
-    match command:
-        case commands.Submit():
-            return PEOPLE, command.user
-        case commands.Once() | commands.Cancel():
-            return PEOPLE, command.by
-        case commands.Decided() | commands.MakeWay():
-            return DECISIONS, type(command).__name__
-    return REPORTS, ""
-
-
-def _kind_of(command: Command) -> type:
-    if isinstance(command, commands.Once):
-        return _kind_of(command.command)
-    return type(command.decision if isinstance(command, commands.Decided) else command)
+def _sorted(head: _Head, proposal: Raw) -> tuple[int, str, str]:
+    """Its party, its lane, and the kind by which its cost goes."""
+    if head.kind == "Submit":
+        return PEOPLE, msgpack.decode(head.first_field), head.kind
+    if head.kind == "MakeWay":
+        return DECISIONS, "calendar", head.kind
+    match _decode(proposal).command if head.kind in ("Once", "Cancel", "Decided") else None:
+        case Once(by=by, command=command) | (Cancel(by=by) as command):
+            return PEOPLE, by, type(command).__name__
+        case Decided(decision=decision):
+            return DECISIONS, "planner", type(decision).__name__
+    return REPORTS, "", head.kind
 
 
 class Inbox:
     def __init__(self) -> None:
         self._lanes = [OrderedDict[str, deque[_Queued]]() for _ in PARTIES]  # in turn
         self._order = deque(PARTIES)  # each is first at times, when a proposal of any size fits
-        self._byte_s = defaultdict[type, float](lambda: A_COMMAND_BYTE_S)
-        self._expected_s = defaultdict[type, float](float)  # of the last batch
+        self._byte_s = defaultdict[str, float](lambda: A_COMMAND_BYTE_S)
+        self._expected_s = defaultdict[str, float](float)  # of the last batch
 
     def __bool__(self) -> bool:
         return any(self._lanes)
 
     def extend(self, proposals: Iterable[Waiting]) -> None:
         for waiting in proposals:
-            proposal = _decode(waiting.proposal)
-            party, name = _lane_of(proposal.command)
+            proposal = _skim(waiting.proposal)
+            party, name, kind = _sorted(proposal.command, waiting.proposal)
             if (lane := self._lanes[party].get(name)) is None:
                 lane = self._lanes[party][name] = deque()
-            lane.append(_Queued(waiting, proposal.ticket, _kind_of(proposal.command)))
+            lane.append(_Queued(waiting, proposal.ticket, kind))
 
     def take_all(self) -> list[Waiting]:
         lanes = [lane for party in self._lanes for lane in party.values()]
@@ -115,7 +126,7 @@ class Inbox:
         """Drops the submissions that have waited since then, and returns their tickets."""
         tickets, lanes = [], self._lanes[PEOPLE]
         for name, lane in list(lanes.items()):
-            while lane and lane[0].kind is commands.Submit and lane[0].waiting.since_s < before_s:
+            while lane and lane[0].kind == "Submit" and lane[0].waiting.since_s < before_s:
                 tickets.append(lane.popleft().ticket)
             if not lane:
                 del lanes[name]
