@@ -7,10 +7,11 @@ import pytest
 
 from hocket.client.several import cancel_each, candidates
 from hocket.model import routes
+from hocket.model.api import JobQuery
 from hocket.model.audit import AuditQuery
 from hocket.model.job_control import CandidateQuery
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import cancelling
+from hocket.scheduler.api import cancelling, job_lists
 from hocket.scheduler.api import candidates as route
 from hocket.scheduler.core import machine
 from hocket.scheduler.core.jobs import agenda, arrays
@@ -28,8 +29,8 @@ HELD = JobSpec(("train",), hold=True)
 def small(monkeypatch):
     monkeypatch.setattr(cancelling, "JOBS_A_COMMAND", 4)
     monkeypatch.setattr(cancelling, "RECORDS_A_WAVE", 8)
-    monkeypatch.setattr(route, "JOBS_A_SLICE", 3)
-    monkeypatch.setattr(route, "SLICES_A_PAGE", 2)
+    monkeypatch.setattr(job_lists, "ITEMS_A_SLICE", 3)
+    monkeypatch.setattr(route, "JOBS_A_PAGE", 6)
 
 
 @pytest.fixture
@@ -136,3 +137,13 @@ def test_an_array_is_not_confirmed_until_each_running_element_is_cancelled(serve
     with patch.object(cancelling, "_await_elements", once_the_agenda_works):
         assert alice.cancel(array).cancelled
     assert (counts[0], counts[-1]) == (0, 16)
+
+
+def test_a_tenants_jobs_are_found_with_no_look_at_those_of_other_tenants_users(served):
+    alice, bob, admin = served.client("alice"), served.client("bob"), served.client("admin")
+    own = bob.submit(JobSpec(("train",), hold=True, tenant="vision")).job
+    for _ in range(5):
+        alice.submit(HELD)
+    with patch.object(job_lists, "matches", wraps=job_lists.matches) as matches:
+        assert [it.job for it in admin.jobs(JobQuery("pending", tenant="vision")).jobs] == [own]
+    assert matches.call_count == 1

@@ -1,51 +1,33 @@
 """The route that lists jobs for a command that cancels many. Summaries would cost far more."""
 
-import asyncio
-from collections.abc import Sequence
-
 from hocket.model import api, routes
 from hocket.model.job_control import Candidate, CandidateQuery, Candidates
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.indexes.jobs import Jobs, kinds_in
-from hocket.scheduler.api.job_lists import matches, whose
+from hocket.scheduler.api.job_lists import matches, newest_first, users_for, whose
 from hocket.scheduler.api.job_summaries import summary
-from hocket.scheduler.core.state import elements, rights
+from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
 
-JOBS_A_SLICE = 500
-SLICES_A_PAGE = 10
-MOST_MERGED = 50  # users of a tenant, beyond which it is quicker to look at everyone's jobs
+JOBS_A_PAGE = 5000  # that are looked at
 
 handlers = Handlers()
 
 
 @handlers.of(routes.CANDIDATES)
 async def candidates(call: Call[CandidateQuery]) -> Candidates:
-    """Each slice is as of its own moment. So no job is missed, or given twice."""
-    asked, found = call.input, list[Candidate]()
+    asked, index, found, seen = call.input, call.indexes.jobs, list[Candidate](), 0
     query = api.JobQuery(asked.state, whose(call, asked.user), asked.tenant, name=asked.name)
-    users, before = _users(await call.replica.read(), query), asked.before
-    kinds = set(kinds_in(asked.state)).intersection(kinds_in("active"))
-    for _ in range(SLICES_A_PAGE):
-        index = await call.indexes.jobs.current()
-        own = [it for user in users for it in index.newest(user, kinds, before, JOBS_A_SLICE)]
-        numbers, state = sorted(own, reverse=True)[:JOBS_A_SLICE], index.state
+    users = users_for(await call.replica.read(), query)
+    kinds = [it for it in kinds_in(asked.state) if it in kinds_in("active")]
+    async for numbers in newest_first(index, users, kinds, asked.before):
+        state = index.state
         jobs = (state.jobs[str(number)] for number in numbers)
         found += (_candidate(state, query, job) for job in jobs if matches(state, query, job))
-        if len(numbers) < JOBS_A_SLICE:
-            return Candidates(found + _renamed_elements(index, query), None)
-        before = numbers[-1]
-        await asyncio.sleep(0)
-    return Candidates(found, before)
-
-
-def _users(state: State, query: api.JobQuery) -> Sequence[str | None]:
-    """None stands for all."""
-    if query.tenant is None or query.user:
-        return [query.user]
-    users = rights.users_of(state, query.tenant)
-    return users if len(users) <= MOST_MERGED else [None]
+        if (seen := seen + len(numbers)) >= JOBS_A_PAGE:
+            return Candidates(found, numbers[-1])
+    return Candidates(found + _renamed_elements(await index.current(), query), None)
 
 
 def _candidate(state: State, query: api.JobQuery, job: Job) -> Candidate:

@@ -15,7 +15,7 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.indexes.jobs import Jobs, Kind, kinds_in
 from hocket.scheduler.api.job_summaries import in_its_pool, summary
 from hocket.scheduler.api.shares import ITEMS_A_SLICE, Item, in_slices
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import elements, rights
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
@@ -24,6 +24,8 @@ from hocket.scheduler.history.keeper import Keeper
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.telemetry.uses import JobUses
 from hocket.scheduler.timeouts import HISTORY_SEARCH_S
+
+MOST_MERGED = 50  # users of a tenant, beyond which it is quicker to look at everyone's jobs
 
 handlers = Handlers()
 
@@ -73,7 +75,7 @@ async def list_rows(call: Call[RowQuery]) -> JobRows:
         if job and user in (None, job.user) and not job.is_finished:
             found += rows.of(job, query.pending, query.name)
         return JobRows(found, None)
-    async for numbers in _newest_first(call.indexes.jobs, user, kinds, query.before):
+    async for numbers in newest_first(call.indexes.jobs, [user], kinds, query.before):
         ids = list(map(str, numbers))
         if query.name is None and not query.pending:
             await rows.make(ids)
@@ -122,8 +124,8 @@ async def _idle(state: State, query: api.JobQuery, uses: JobUses) -> list[api.Jo
         is_in_array = query.array is None or job_id.startswith(f"{query.array}_")
         return job if is_in_array and matches(state, query, job) else None
 
-    newest_first = sorted(uses.idle, key=id_order, reverse=True)
-    return await _first(state, newest_first, listed, query.limit, query.nodes)
+    idle = sorted(uses.idle, key=id_order, reverse=True)
+    return await _first(state, idle, listed, query.limit, query.nodes)
 
 
 def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummary]) -> bool:
@@ -169,7 +171,8 @@ async def _jobs(index: Jobs, query: api.JobQuery) -> list[api.JobSummary]:
     found: list[api.JobSummary] = []
     number = split_id(query.before or "")[0]
     before = int(number) + 1 if number.isdecimal() and number[0] != "0" else None
-    async for numbers in _newest_first(index, query.user, kinds_in(query.state), before):
+    users = users_for(index.state, query)
+    async for numbers in newest_first(index, users, kinds_in(query.state), before):
         jobs = (index.state.jobs[str(number)] for number in numbers)
         if len(found := found + await first(jobs, query.limit - len(found))) > query.limit:
             break
@@ -180,11 +183,19 @@ async def _jobs(index: Jobs, query: api.JobQuery) -> list[api.JobSummary]:
     return found[: query.limit + 1]
 
 
-async def _newest_first(
-    index: Jobs, user: str | None, kinds: Sequence[Kind], before: int | None
+def users_for(state: State, query: api.JobQuery) -> Sequence[str | None]:
+    """Whose jobs may match. None stands for all."""
+    if query.tenant is None or query.user:
+        return [query.user]
+    users = rights.users_of(state, query.tenant)
+    return users if len(users) <= MOST_MERGED else [None]
+
+
+async def newest_first(
+    index: Jobs, users: Sequence[str | None], kinds: Sequence[Kind], before: int | None
 ) -> AsyncIterator[list[int]]:
     """Slices of numbers, each as of its own moment. So no job is missed, or given twice."""
-    while numbers := (await index.current()).newest(user, kinds, before, ITEMS_A_SLICE):
+    while numbers := (await index.current()).newest(users, kinds, before, ITEMS_A_SLICE):
         yield numbers
         if len(numbers) < ITEMS_A_SLICE:
             return

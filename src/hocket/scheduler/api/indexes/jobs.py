@@ -4,7 +4,7 @@ import math
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, product
 from typing import Literal, TypeVar
 
 from msgspec import Struct
@@ -40,12 +40,12 @@ def kinds_in(wanted: StateFilter | None) -> list[Kind]:
 
 class Jobs(Index[str]):
     def newest(
-        self, user: str | None, kinds: Iterable[Kind], before: int | None, most: int
+        self, users: Iterable[str | None], kinds: Iterable[Kind], before: int | None, most: int
     ) -> list[int]:
         """The highest numbers below this one. Elements are left out."""
         found: list[int] = []
-        for kind in kinds:
-            numbers = self._numbers.get((user, kind), [])
+        for shelf in product(users, kinds):
+            numbers = self._numbers.get(shelf, [])
             end = len(numbers) if before is None else bisect_left(numbers, before)
             found += numbers[max(0, end - most) : end]
         return sorted(found, reverse=True)[:most]

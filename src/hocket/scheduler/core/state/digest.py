@@ -35,6 +35,7 @@ COMPARED_A_STEP = 4000
 HASHED_A_STEP = 15
 
 _CLUSTER = "cluster"
+_UNIQUE = None, False, True, 0, "", b"", ()
 
 _Record = Struct | bytes
 _Change = tuple[object, _Record | None, _Record | None]  # a name, the old value and the new
@@ -210,15 +211,21 @@ def _canonical(kind: Any) -> Any:
         [(each.encode_name, _canonical(each.type), _default(each)) for each in fields(kind)],
         array_like=config.array_like,
         tag=config.tag,
+        omit_defaults=True,
         gc=False,
     )
 
 
 def _default(field: msgspec.structs.FieldInfo) -> Any:
-    """The field's default, as it would be read back if it had not been left out."""
+    """The field's default, as it would be read back if it had not been left out.
+
+    Leaving it out makes a record a third as long. That goes by identity, so it is allowed only if
+    every equal value is the very same object. What a factory makes is never left out.
+    """
     if field.required:
         return msgspec.NODEFAULT
     value = field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
     canonical = _canonical_decoder(field.type).decode(msgpack.encode(value))
-    is_mutable = isinstance(canonical, list | dict | Struct)
-    return msgspec.field(default_factory=lambda: canonical) if is_mutable else canonical
+    if any(canonical is it for it in _UNIQUE):
+        return canonical
+    return msgspec.field(default_factory=repeat(canonical).__next__)
