@@ -97,7 +97,7 @@ def test_a_record_is_hashed_once_and_not_again_as_it_is_replaced(monkeypatch, si
     digest(site.state, digester := Digester())
     job = site.state.jobs[site.submit(JobSpec(("train",)))]
     first_bytes = hashed_bytes(monkeypatch, site.state, digester)
-    site.state.put_job(replace(job, revised=job.revised + 1))
+    site.state.put_job(replace(job, timing=not job.timing))
     assert hashed_bytes(monkeypatch, site.state, digester) == first_bytes
 
 

@@ -13,13 +13,12 @@ import functools
 import hashlib
 import operator
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from copy import copy
 from itertools import chain, compress, filterfalse, islice, repeat
 from types import UnionType
 from typing import Annotated, Any, Union, get_args, get_origin
 
 import msgspec
-from msgspec import Struct, msgpack
+from msgspec import Raw, Struct, msgpack
 from msgspec.structs import fields, replace
 
 from hocket.model.messages import Peer
@@ -27,14 +26,16 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.snapshot import Checksum, Image
 from hocket.scheduler.core.state.state import State
 
 # A step takes about 0.2 ms. A request needs several turns of the event loop, and waits in each.
 COMPARED_A_STEP = 4000
-HASHED_A_STEP = 15
+HASHED_A_STEP = 12
 
 _CLUSTER = "cluster"
+_HASH_BITS = 96  # room for the sum of all hashes
 _UNIQUE = None, False, True, 0, "", b"", ()
 
 _Record = Struct | bytes
@@ -43,54 +44,59 @@ _Pieces = dict[object, tuple[Any, tuple[Struct, ...]]]  # by name, each with its
 
 
 class Digester:
-    """Digests one image after another."""
+    """Digests one image after another.
+
+    A *term* is what a record or a piece adds: its hash, and above `_HASH_BITS` its checksum. So one
+    number for each and one sum serve both.
+    """
 
     def __init__(self) -> None:
         self._image = Image(State())
-        self._sum = hash_record(_CLUSTER, self._image.cluster)
-        self._hashes: dict[object, int] = {_CLUSTER: self._sum}
-        self._checksum = Checksum()
-        self._checksum.note(_CLUSTER, None, self._image.cluster)
+        self._terms = {key: term for key, term, _ in _terms(_CLUSTER, None, self._image.cluster)}
+        self._sum = sum(self._terms.values())
 
     def take(self, image: Image) -> Iterator[None]:
         """Goes on to this image, and yields after each step of the work."""
-        total, checksum, hashes = self._sum, copy(self._checksum), dict[object, int]()
-        work = 0
+        total, terms, work = self._sum, dict[object, int](), 0
         for changes in _changes(self._image, image):
-            for name, old, new in changes:
-                checksum.note(name, old, new)
-                for key, hashed, cost in _hashes(name, old, new):
-                    total += hashed - hashes.get(key, self._hashes.get(key, 0))
-                    hashes[key] = hashed
+            for change in changes:
+                for key, term, cost in _terms(*change):
+                    total += term - (terms[key] if key in terms else self._terms.get(key, 0))
+                    terms[key] = term
                     if (work := work + cost) >= HASHED_A_STEP:
                         work = 0
                         yield
             yield
-        self._image, self._sum, self._checksum = image, total, checksum
-        self._hashes.update(hashes)
-        for key in compress(hashes, map(operator.not_, hashes.values())):
-            del self._hashes[key]
+        self._image, self._sum = image, total
+        self._terms.update(terms)
+        for key in compress(terms, map(operator.not_, terms.values())):
+            del self._terms[key]
 
     def checksum(self) -> int:
         """That of the image's records, each as it was when it was digested."""
-        whole = copy(self._checksum)
-        whole.add([self._image.ledger, self._image.finished])
-        return whole.total
+        (rest := Checksum()).add([self._image.ledger, self._image.finished])
+        return (self._sum >> _HASH_BITS) + rest.total
 
     def digest(self) -> int:
         ledger = _canonical_decoder(Ledger).decode(self._image.ledger)
-        return _hash((str(self._sum), ledger, self._image.finished))
+        return _hash((str(self._sum % 2**_HASH_BITS), ledger, self._image.finished))
 
 
-def _hashes(
+def _terms(
     name: object, old: _Record | None, new: _Record | None
 ) -> Iterator[tuple[object, int, int]]:
-    """Of what has changed in a record: a key, the hash or else 0, and about what that cost."""
+    """Of what has changed in a record: a key, the term or else 0, and about what that cost."""
+    checksum, encoded = Checksum(), None
+    if isinstance(new, (Job, Server)):  # which are then encoded only once
+        (encoded,) = checksum.add([new])
+    else:
+        checksum.note(name, None, new)
+    above = checksum.total << _HASH_BITS
     if not (_is_wide(old) or _is_wide(new)):
-        yield name, hash_record(name, new), 1
+        yield name, above + hash_record(name, new, encoded), 1
         return
     (_, before), (rest, now) = _in_pieces(old), _in_pieces(new)
-    yield name, hash_record(name, rest), HASHED_A_STEP
+    yield name, above + hash_record(name, rest), HASHED_A_STEP
     for key, (kind, piece) in now.items():
         if key not in before or before[key][1] is not piece:
             canonical = _canonical_decoder(kind).decode(msgpack.encode(piece))
@@ -168,12 +174,12 @@ def _changed_jobs(before: list[Job], now: list[Job]) -> Iterator[Iterable[_Chang
     yield ((old.id, old, None) for old in before[place:])
 
 
-def hash_record(name: object, record: _Record | None) -> int:
+def hash_record(name: object, record: _Record | None, encoded: Raw | None = None) -> int:
     if record is None:
         return 0
     if isinstance(record, bytes):
         return _hash((name, record))
-    canonical = _canonical_decoder(record.__class__).decode(msgpack.encode(record))
+    canonical = _canonical_decoder(record.__class__).decode(encoded or msgpack.encode(record))
     if isinstance(record, Job) and isinstance(record.stored_spec, bytes):  # as if it were not
         canonical.spec = _canonical_decoder(JobSpec).decode(record.stored_spec)
     return _hash((name, canonical))
@@ -219,7 +225,7 @@ def _canonical(kind: Any) -> Any:
 def _default(field: msgspec.structs.FieldInfo) -> Any:
     """The field's default, as it would be read back if it had not been left out.
 
-    Leaving it out makes a record a third as long. That goes by identity, so it is allowed only if
+    Leaving it out makes a record shorter. That goes by identity, so it is allowed only if
     every equal value is the very same object. What a factory makes is never left out.
     """
     if field.required:
