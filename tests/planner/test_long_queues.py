@@ -217,3 +217,24 @@ def test_pools_take_turns_when_one_has_used_up_a_round(monkeypatch):
         planner.tell(short(f"other{n}", pool="other"))
     rounds = [started(planner.decide(1.0)) for _ in range(6)]
     assert rounds == [[f"{pool}{n}"] for n in range(3) for pool in ("default", "other")]
+
+
+def test_a_planner_that_is_told_the_time_files_its_jobs_before_it_decides():
+    planner = make_planner("hocket", Cluster.regular(4, 25))
+    planner.tell(replace(SOON, uptime_s=1.0))
+    for number in range(1000):
+        planner.tell(queued(busy(number)))
+    planner.tell(short())
+    assert started(planner.decide(2.0)) == ["short"] and not planner.busy
+
+
+def test_only_an_entry_whose_servers_have_changed_is_numbered_anew(monkeypatch):
+    planner, numbered, honest = shared_site(5), [], Reservation.within
+    entries = [Reservation(str(n), HOUR, 2 * HOUR, f"{n}-80") for n in range(10)]
+    planner.tell(SiteView(calendar=tuple(entries)))
+    monkeypatch.setattr(
+        Reservation, "within", lambda *given: numbered.append(given[0].name) or honest(*given)
+    )
+    entries[3:5] = replace(entries[3], end_s=3 * HOUR), replace(entries[4], servers="90")
+    planner.tell(SiteView(calendar=tuple(entries)))
+    assert set(numbered) == {"4"}

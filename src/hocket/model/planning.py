@@ -85,13 +85,19 @@ class JobView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
 
 
 class RunningJobs(Struct, frozen=True, tag=True):
-    """Stands for the views of owners' trainings that only run, and are new to the planner."""
+    """Stands for the views of trainings that only run, and are new to the planner."""
 
     requests: list[Request]
     placed: list[Placed]
 
     def __iter__(self) -> Iterator[tuple[Request, Placed]]:
         return zip(self.requests, self.placed, strict=True)
+
+
+class WaitingJobs(Struct, frozen=True, tag=True):
+    """Likewise for owners' trainings that only wait."""
+
+    requests: list[Request]
 
 
 class ServerView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
@@ -130,6 +136,7 @@ class SiteView(Struct, frozen=True, tag=True, omit_defaults=True):
     usage: UsageCounted | None = None
     timing: bool | None = None
     stale_plans: tuple[str, ...] = ()  # running jobs that no planner has timed as they now are
+    uptime_s: float | None = None  # so that one that has yet to decide can follow the calendar
     # Not of the ledger: the planner of CPU jobs tells that of trainings. See `planner.cpu.loans`.
     unlent: tuple[int, ...] | None = None  # servers on which no borrower may start
 
@@ -157,7 +164,8 @@ class RecipeLearned(Struct, frozen=True, tag=True):
     stats: RecipeStats
 
 
-Fact = JobView | RunningJobs | ServerView | SiteView | RecipeLearned | JobMeasured | FlowsMeasured
+Columns = RunningJobs | WaitingJobs
+Fact = JobView | Columns | ServerView | SiteView | RecipeLearned | JobMeasured | FlowsMeasured
 
 
 class Start(Struct, frozen=True, tag=True):

@@ -27,6 +27,7 @@ from hocket.model.planning import (
     ServerView,
     SiteView,
     Waiting,
+    WaitingJobs,
 )
 from hocket.model.server_set import NONE
 from hocket.planner.island_search import Want
@@ -175,7 +176,13 @@ class Planner(ABC):
                 self._route(fact)
             case RunningJobs():
                 for request, at in fact:
-                    self._adopt(Job(request, at.placement, at.started_s, at.plan, at.profile))
+                    if request.borrow:
+                        self.lender.follow(JobView(request.name, request, at), self._leads)
+                    else:
+                        self._adopt(Job(request, at.placement, at.started_s, at.plan, at.profile))
+            case WaitingJobs():
+                for request in fact.requests:
+                    self._enqueue(request)
             case ServerView():
                 self._follow_servers(fact)
             case SiteView():
@@ -269,6 +276,8 @@ class Planner(ABC):
             self._grow(view.cluster)
         for link, gbps in view.link_gbps.items():
             self.slots.set_link(link, gbps)
+        if view.uptime_s is not None and not self._leads:
+            self.calendar.now_s = view.uptime_s
         if view.calendar is not None:
             self._promises.reopen()
             self._note_calendar(view.calendar)

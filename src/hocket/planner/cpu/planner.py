@@ -26,6 +26,7 @@ from hocket.model.planning import (
     Standing,
     Start,
     Stop,
+    WaitingJobs,
 )
 from hocket.planner.cpu.pool import CpuPool
 
@@ -79,6 +80,8 @@ class CpuPlanner:
                 for request, at in fact:
                     self._requests[request.name] = request
                     self._pool_for(request).run(request, at.placement, at.started_s)
+            case WaitingJobs(requests):
+                self._requests.update((it.name, it) for it in requests)
             case ServerView(servers):
                 for server in servers:
                     self._pool_of(server).follow_server(server, fact)
@@ -101,6 +104,10 @@ class CpuPlanner:
         self._is_relinked = False
         return [start for pool in self._pools.values() for start in pool.decide(now_s)]
 
+    def stand_by(self) -> None:
+        for pool in self._pools.values():
+            pool.queue.catch_up()
+
     def news_of_loans(self) -> SiteView | None:
         """For the trainings' planner, if the servers that may not be lent have changed."""
         if not any(pool.loans.has_news for pool in self._pools.values()):
@@ -122,6 +129,8 @@ class CpuPlanner:
             self._link_gbps[link] = gbps
         self._is_relinked |= bool(cluster or view.link_gbps)
         for pool in self._pools.values():
+            if view.uptime_s is not None:
+                pool.note_time(view.uptime_s)
             if view.calendar is not None:
                 pool.note_calendar(view.calendar)
             if view.usage:
@@ -179,6 +188,7 @@ class WithCpuJobs:
 
     def stand_by(self) -> None:
         self.trainings.stand_by()
+        self._cpu.stand_by()
 
     def explain(self, name: str) -> Explanation | None:
         return (self._cpu if self._cpu.has(name) else self.trainings).explain(name)

@@ -41,7 +41,7 @@ from hocket.planner.cpu.holder import Holder
 from hocket.planner.cpu.loans import Loans
 from hocket.planner.cpu.reach import islands_by_server
 from hocket.planner.cpu.room import BLOCK, Kind, Room, kind_of
-from hocket.planner.queueing.calendar import Calendar
+from hocket.planner.queueing.calendar import Calendar, OwnEntries
 from hocket.planner.queueing.fair_share import ADVANCE_S
 from hocket.planner.queueing.kinds import Kinds
 from hocket.planner.queueing.queue import Line, Queue, User, user_of
@@ -82,6 +82,7 @@ class CpuPool:
         self._parts_turn_s = math.inf  # when the phase of a part that is beside another ends
         self._servers: list[int] = []  # the cluster's numbers, by the pool's own
         self._own: dict[int, int] = {}
+        self._own_entries = OwnEntries(pool.name, self._own)
         self._holders: dict[str, Holder] = {}
         self._uncounted: dict[Holder, None] = {}  # trainings, until a CPU job needs the room
         self._on: list[tuple[Holder, ...]] = []  # by server
@@ -101,6 +102,7 @@ class CpuPool:
             self._servers.append(server)
             self._on.append(())
         self._scene.fleet.add((self._own[n], cluster.server_name(n)) for n in servers)
+        self._own_entries = OwnEntries(self._name, self._own)
         self._room.add_servers(len(servers), usable)
         self.relink(cluster)
         self._note_entries(self._calendar.entries)
@@ -108,8 +110,11 @@ class CpuPool:
     def relink(self, cluster: Cluster) -> None:
         self._relinked, self.is_due = cluster, True
 
+    def note_time(self, now_s: float) -> None:
+        self._calendar.now_s = max(self._calendar.now_s, now_s)
+
     def note_calendar(self, reservations: Iterable[Reservation]) -> None:
-        self._note_entries(tuple(each.within(self._name, self._own) for each in reservations))
+        self._note_entries(self._own_entries.of(reservations))
         self.loans.has_news = True
 
     def _note_entries(self, entries: tuple[Reservation, ...]) -> None:

@@ -7,7 +7,7 @@ The stretches in between are the job's *phases*. `kinds` follows those for all j
 
 import math
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -29,6 +29,23 @@ class Phase(NamedTuple):
     until_s: float
     closed: ServerSet
     closes_s: float  # when further servers are closed to the job
+
+
+class OwnEntries:
+    """One pool's part of a calendar. An entry's servers are numbered anew only if they change."""
+
+    def __init__(self, pool: str, own_numbers: Mapping[int, int]) -> None:
+        self._pool, self._own_numbers = pool, own_numbers
+        self._servers: dict[tuple[str | None, str | None], str | None] = {}
+
+    def of(self, entries: Iterable[Reservation]) -> tuple[Reservation, ...]:
+        known, self._servers, own = self._servers, {}, []
+        for entry in entries:
+            if (key := (entry.servers, entry.pool)) not in known:
+                known[key] = entry.within(self._pool, self._own_numbers).servers
+            self._servers[key] = known[key]
+            own.append(replace(entry, servers=known[key]))
+        return tuple(own)
 
 
 class Calendar:

@@ -23,14 +23,14 @@ from hocket.scheduler.core.state.scripts import Scripts
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.planning.columns import in_columns
+from hocket.scheduler.planning.columns import in_columns, size_of
 from hocket.scheduler.planning.early_briefing import PIECE
 from hocket.scheduler.planning.feed import Feed
 from hocket.store.layout import open_chunk
 
-# Of the feed's steps, each for a record. The planner is idle for a few turns of the replica's
+# As `size_of` counts. The planner is idle for a few turns of the replica's
 # event loop between two rounds, so they are long.
-STEPS_A_ROUND = 8_000
+JOBS_A_ROUND = 6_000
 
 
 class Outline(State):
@@ -63,12 +63,12 @@ def pieces(chunks: Iterable[bytes]) -> Iterator[tuple[bool, bytes]]:
         if state.servers and not had_servers:
             yield False, msgpack.encode(state.ledger.cluster)
     assert state.servers, "the cluster has not come whole yet"
-    feed, facts = Feed(state), list[Fact]()
-    for steps, fact in enumerate(in_columns(feed.take(state)), 1):
-        facts += [fact] if fact else ()
-        if facts and steps % STEPS_A_ROUND == 0:
+    feed, facts, size = Feed(state), list[Fact](), 0
+    for fact in filter(None, in_columns(feed.take(state))):
+        facts.append(fact)
+        if (size := size + size_of(fact)) >= JOBS_A_ROUND:
             yield False, msgpack.encode(facts)
-            facts = []
+            facts, size = [], 0
     yield False, msgpack.encode(facts)
     yield True, pickle.dumps(feed)
 

@@ -6,9 +6,10 @@ from itertools import starmap
 from msgspec.structs import astuple, fields
 
 from hocket.model.job import Request
-from hocket.model.planning import Fact, JobView, RunningJobs
+from hocket.model.planning import Fact, JobView, Placed, RunningJobs, ServerView, WaitingJobs
 
 JOBS_A_FACT = 250
+SERVERS_A_JOB = 8  # so many cost the planner about as much as a small job does
 VALUES_KEPT = 8192
 
 _SELDOM_ALIKE = {"name", "number", "submit_s"}
@@ -20,25 +21,48 @@ _FIRSTS = [
 
 
 def in_columns(briefing: Iterable[Fact | None]) -> Iterator[Fact | None]:
-    """Gathers the trainings that only run. None comes earlier, so a claim follows its borrowers."""
-    jobs = RunningJobs([], [])
+    """Gathers the trainings that only run, and the owners' that only wait.
+
+    Each sort keeps its order, and so a claim follows its borrowers.
+    """
+    running, waiting = RunningJobs([], []), WaitingJobs([])
     for fact in briefing:
-        if not (isinstance(fact, JobView) and (request := fact.request) and (at := fact.placed)):
-            yield fact
-            continue
-        is_whole = request.accelerators and not at.still_on and at.stopping_s is None
-        if request.borrow or not is_whole or fact != JobView(request.name, request, at):
-            yield fact
-            continue
-        jobs.requests.append(request)
-        jobs.placed.append(at)
-        if len(jobs.placed) == JOBS_A_FACT:
-            yield jobs
-            jobs = RunningJobs([], [])
-        else:
-            yield None
-    if jobs.placed:
-        yield jobs
+        request, at = _if_plain(fact)
+        is_gathered = request and (at or not request.borrow)
+        if waiting.requests and fact and (not is_gathered or size_of(waiting) == JOBS_A_FACT):
+            yield waiting
+            waiting = WaitingJobs([])
+        if len(running.placed) == JOBS_A_FACT:
+            yield running
+            running = RunningJobs([], [])
+        if request and at:
+            running.requests.append(request)
+            running.placed.append(at)
+        elif request and is_gathered:
+            waiting.requests.append(request)
+        yield None if is_gathered else fact
+    yield from (each for each in (waiting, running) if each.requests)
+
+
+def _if_plain(fact: Fact | None) -> tuple[Request | None, Placed | None]:
+    if not (isinstance(fact, JobView) and (request := fact.request) and request.accelerators):
+        return None, None
+    is_leaving = (at := fact.placed) and (at.still_on or at.stopping_s is not None)
+    return (None, None) if is_leaving or fact != JobView(fact.job, request, at) else (request, at)
+
+
+def size_of(fact: Fact) -> int:
+    """What it costs the planner to hear, in small jobs."""
+    match fact:
+        case JobView(placed=Placed(placement)):
+            return 1 + len(placement.servers) // SERVERS_A_JOB
+        case RunningJobs(_, placed):
+            return sum(1 + len(at.placement.servers) // SERVERS_A_JOB for at in placed)
+        case WaitingJobs(requests):
+            return len(requests)
+        case ServerView(servers):
+            return 1 + len(servers) // SERVERS_A_JOB
+    return 1
 
 
 def interned_requests(requests: Iterable[Request]) -> Iterator[Request]:

@@ -38,7 +38,7 @@ from hocket.model.planning import (
     JobView,
     PlannerAnswer,
     Replan,
-    RunningJobs,
+    SiteView,
     Start,
     Waiting,
 )
@@ -49,7 +49,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.planning import early_briefing
-from hocket.scheduler.planning.columns import in_columns
+from hocket.scheduler.planning.columns import in_columns, size_of
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
@@ -72,7 +72,7 @@ logger = logging.getLogger(__name__)
 
 CALLS_A_ROUND = 4  # while it starts jobs, so that it works while its decisions go into the log
 FACTS_A_ROUND = 2_000
-MOST_FACTS_AHEAD = 20_000
+MOST_FACTS_AHEAD = 8_000  # about half a second of the planner's
 SHORTEST_SLICE = 250  # records in one turn of the event loop
 LONGEST_SLICE = 5_000  # between slices the leader appends to the log, and so stays one
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
@@ -285,7 +285,9 @@ class Planning:
         await self._tell(self._with_flows_due(self._feed.take(state)))
         await self._tell(iter(_measured(self._flows.take_news)))
         if timeouts.now_s() > self._answered_s + PLANNER_TICK_S:
-            await self._play(Round())  # so that one that is dead or hung is replaced in good time
+            # So that it follows the calendar, and is replaced in good time if it is dead or hung.
+            clock = SiteView(uptime_s=state.ledger.uptime_s)
+            await self._play(Round(facts=[clock] * bool(state.ledger.calendar), follows=True))
         if not self._leadership.leading:
             await timeouts.wait(self._wake, FOLLOWING_S)
 
@@ -314,7 +316,7 @@ class Planning:
         for fact in facts:
             if fact:
                 some.append(fact)
-                size += len(fact.placed) if isinstance(fact, RunningJobs) else 1
+                size += size_of(fact)
             if not (steps := steps - 1):
                 rested_s = self._thread_s()
                 await asyncio.sleep(0)
@@ -332,7 +334,7 @@ class Planning:
         state = self._log_follower.state
         generation, seen = state.ledger.generation, state.ledger.position
         news = self._feed.take(state)
-        while len(facts := await self._next_round_of(news)) == FACTS_A_ROUND and self._is_current():
+        while _is_full(facts := await self._next_round_of(news)) and self._is_current():
             await self._play(Round(facts=facts))
             self._tick_s = -math.inf
         if (facts or timeouts.now_s() >= self._tick_s) and self._is_current():
@@ -398,6 +400,10 @@ class Planning:
             propose(Decided(generation, _bounded(decision), seen, was_loading, n == last), None)
             for n, decision in enumerate(decisions if self._is_current() else (), 1)
         ]
+
+
+def _is_full(facts: list[Fact]) -> bool:
+    return sum(map(size_of, facts)) >= FACTS_A_ROUND
 
 
 def _measured(take: Callable[[], Sequence[Fact]]) -> Sequence[Fact]:

@@ -6,9 +6,10 @@ change. So no handler has to think of the planner, and the cost follows what has
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from copy import copy
 from itertools import chain
+from operator import attrgetter
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -38,6 +39,10 @@ _JobChange = tuple[str, Job | None, Job | None]  # a job's record as it was told
 _ServerChange = tuple[int, Server | None, Server]
 
 Key = TypeVar("Key")
+Old = TypeVar("Old")
+New = TypeVar("New")
+
+SERVERS_A_VIEW = 16_000
 
 _UNTOLD_SERVER = ServerView(())
 _NO_NEWS = SiteView()
@@ -48,13 +53,14 @@ class Feed:
 
     def __init__(self, state: State) -> None:
         queued = sorted(state.by_state["queued"], key=id_order)
-        placed = (job.id for job in state.placed())
+        placed = map(attrgetter("id"), state.placed())
         self._jobs: dict[str, Job | None] = dict.fromkeys(chain(placed, queued))
         self._servers: dict[int, Server | None] = dict.fromkeys(range(len(state.servers)))
         self._recipes = remembered(state)
         self._site = _ToldSite(state.ledger)
         # Whether a job is stoppable also depends on how others of its recipe have saved.
         self._stoppable = defaultdict[_Recipe, dict[str, None]](dict)
+        self._recipe_of: dict[str, _Recipe] = {}  # by each of those
         self._rejudged: dict[_Recipe, None] = {}
         self._decided: list[str] = []
         self.is_behind = True  # there may be something to take
@@ -83,8 +89,8 @@ class Feed:
         alike = (self._stoppable.get(recipe, ()) for recipe in self._rejudged)
         doubted = dict.fromkeys(chain(self._decided, *alike))
         told = {name: state.jobs.get(name) for name in doubted} | self._jobs
-        jobs = [(name, old, state.jobs.get(name)) for name, old in told.items()]
-        servers = [(number, old, state.servers[number]) for number, old in self._servers.items()]
+        jobs = _with_present(told, state.jobs.get)
+        servers = _with_present(self._servers, state.servers.__getitem__)
         site, recipes = self._site.take(state), self._recipes
         self._jobs, self._servers, self._recipes, self._rejudged, self._decided = {}, {}, [], {}, []
         self.is_behind = False
@@ -103,40 +109,53 @@ class Feed:
 
         The `doubted` jobs are told even if their records have not changed.
         """
-        started: list[tuple[str, Job | None, Job]] = []
+        started: list[tuple[str, Job]] = []
         for name, old, new in jobs:
             if old is None and new and new.is_placed:  # as most of a briefing is
-                started.append((name, old, new))
+                started.append((name, new))
                 continue
             had = _holding(old)
             if new and _holding(new) not in (None, had):
-                started.append((name, old, new))
+                started.append((name, new))
                 yield JobView(name) if had else None
                 continue
-            self._index(name, old, new)
+            self._index(name, new)
             view = views.job_view(name, new, ledger)
             if new and _has_ended(old, new):
                 yield replace(view, ended=views.end_of(new, ledger.uptime_s))
-            elif name in doubted or view != views.job_view(name, old, ledger):
+            elif name in doubted or _differs(view, old, ledger):
                 yield view
             else:
                 yield None
-        for name, old, job in started:
-            self._index(name, old, job)
+        for name, job in started:
+            self._index(name, job)
             view = views.job_view(name, job, ledger)
             is_over = job.is_placed and job.latest.partly_released
             yield replace(view, ended=views.end_of(job, ledger.uptime_s)) if is_over else view
 
-    def _index(self, name: str, old: Job | None, new: Job | None) -> None:
-        if not (job := new or old) or not job.spec.stoppable:
-            return
-        alike = self._stoppable[recipe := (job.user, job.recipe)]
-        if new and not new.is_finished:
-            alike[name] = None
-        else:
-            alike.pop(name, None)
-        if not alike:
-            del self._stoppable[recipe]
+    def _index(self, name: str, job: Job | None) -> None:
+        is_stoppable = job and not job.is_finished and job.spec.stoppable
+        recipe = (job.user, job.recipe) if job and is_stoppable else None
+        if (known := self._recipe_of.pop(name, None)) and known != recipe:
+            del self._stoppable[known][name]
+            if not self._stoppable[known]:
+                del self._stoppable[known]
+        if recipe:
+            self._recipe_of[name], self._stoppable[recipe][name] = recipe, None
+
+
+def _with_present(told: dict[Key, Old], read: Callable[[Key], New]) -> list[tuple[Key, Old, New]]:
+    """This much is done in one turn, so no line of Python runs for each record."""
+    return list(zip(told, told.values(), map(read, told), strict=True))
+
+
+def _differs(view: JobView, old: Job | None, ledger: Ledger) -> bool:
+    """From that of this record. A request is slow to make, and most changes in bulk need none."""
+    if not (old and views.is_the_planners(old) and view.request):
+        return bool(view.request or (old and views.is_the_planners(old)))
+    was_running = old.state == "running" and not old.latest.proposal
+    is_stopped = was_running and view.placed is not None and view.placed.stopping_s is not None
+    return is_stopped or view != views.job_view(view.job, old, ledger)
 
 
 def _holding(job: Job | None) -> tuple[int, Placement] | None:
@@ -162,7 +181,9 @@ def _server_views(servers: list[_ServerChange]) -> Iterator[ServerView | None]:
         if view != (views.server_view(old) if old else _UNTOLD_SERVER):
             alike[view].append(number)
         yield None
-    yield from (replace(view, servers=tuple(numbers)) for view, numbers in alike.items())
+    for view, numbers in alike.items():
+        for at in range(0, len(numbers), SERVERS_A_VIEW):
+            yield replace(view, servers=tuple(numbers[at : at + SERVERS_A_VIEW]))
 
 
 class _ToldSite:
@@ -192,6 +213,7 @@ class _ToldSite:
             },
             quotas={tenant: quotas.get(tenant) for tenant in _differing(self._quotas, quotas)},
             borrow_limits={name: limits.get(name) for name in _differing(told_limits, limits)},
+            uptime_s=ledger.uptime_s if ledger.calendar and calendar != self._calendar else None,
             calendar=None if calendar == self._calendar else views.calendar(ledger),
             usage=None if counted == self._counted else share.fact(),
             timing=None if ledger.timing == self._timing else ledger.timing,

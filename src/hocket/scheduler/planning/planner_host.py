@@ -22,11 +22,11 @@ from hocket.model.frames import frame
 from hocket.model.planning import (
     AND,
     WHOLE_QUEUE,
+    Columns,
     Explanation,
     JobView,
     Policy,
     Reasons,
-    RunningJobs,
     SiteView,
     Waiting,
 )
@@ -63,7 +63,7 @@ class PlannerHost:
         for fact in facts:
             if isinstance(fact, JobView) and fact.request:
                 planner.tell(replace(fact, request=next(requests)))
-            elif isinstance(fact, RunningJobs):
+            elif isinstance(fact, Columns):
                 planner.tell(replace(fact, requests=list(interned_requests(fact.requests))))
             elif isinstance(fact, SiteView) and fact.cluster:
                 planner.tell(replace(fact, cluster=_as_steered(fact.cluster)))

@@ -28,6 +28,7 @@ from hocket.model.planning import (
     SiteView,
     Start,
 )
+from hocket.planner.queueing.calendar import OwnEntries
 
 _Number = Callable[[int], int]
 
@@ -45,6 +46,7 @@ class PoolCluster:
         self._shares = [share for links, share in parts for _ in links]
         self._links = [link for links, _ in parts for link in links]
         self._own_server = {server: own for own, server in enumerate(self._servers)}
+        self._own_entries = OwnEntries(name, self._own_server)
         self._own_link = {link: own for own, link in enumerate(self._links)}
         # A recipe runs at another speed on other hardware, so each pool learns its own.
         self._recipe_prefix = "" if pool == whole.pools[0] else f"{name}/"
@@ -96,8 +98,7 @@ class PoolCluster:
         """Without the cluster, which is `Pools`' business."""
         links = ((self._own_link.get(link), gbps) for link, gbps in view.link_gbps.items())
         link_gbps = {at: gbps * self._shares[at] for at, gbps in links if at is not None}
-        pool, calendar = self.cluster.pool(None).name, view.calendar
-        calendar = calendar and tuple(each.within(pool, self._own_server) for each in calendar)
+        calendar = view.calendar and self._own_entries.of(view.calendar)
         unlent = view.unlent and self._within(tuple(self._own_server.keys() & view.unlent))
         return replace(view, cluster=None, link_gbps=link_gbps, calendar=calendar, unlent=unlent)
 

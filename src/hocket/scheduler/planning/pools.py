@@ -35,6 +35,7 @@ from hocket.model.planning import (
     SiteView,
     Standing,
     Start,
+    WaitingJobs,
 )
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
@@ -76,6 +77,9 @@ class Pools:
         pools = map(cluster.pool_of, range(cluster.servers))
         names = dict.fromkeys(pool.name for pool in pools if pool.accelerators_per_server)
         self._pools = {name: _Pool(make, cluster, name) for name in names}
+        self._named: dict[str | None, _Pool] = dict(self._pools.items())
+        if default := self._pools.get(cluster.pool(None).name):
+            self._named[None] = default
         self._pool_of: dict[str, _Pool] = {}  # by job
         self._quotas: dict[str, int] = {}
         self.site_quotas: Mapping[str, int] = self._quotas
@@ -97,7 +101,7 @@ class Pools:
         match fact:
             case JobView(name, request):
                 if request:
-                    self._pool_of[name] = self._pools[self._cluster.pool(request.pool).name]
+                    self._pool_of[name] = self._named[request.pool]
                 self._tell_of_job(name, fact)
                 self._standings.pop(name, None)
                 if fact.standing:
@@ -106,6 +110,8 @@ class Pools:
                     self._pool_of.pop(name, None)
             case RunningJobs():
                 self._tell_of_running(fact)
+            case WaitingJobs():
+                self._tell_of_waiting(fact)
             case JobMeasured(name) | FlowsMeasured(name):
                 self._tell_of_job(name, fact)
             case _:
@@ -172,11 +178,19 @@ class Pools:
     def _tell_of_running(self, jobs: RunningJobs) -> None:
         by_pool = defaultdict[_Pool, RunningJobs](lambda: RunningJobs([], []))
         for request, placed in jobs:
-            pool = self._pool_of[request.name] = self._pools[self._cluster.pool(request.pool).name]
+            pool = self._pool_of[request.name] = self._named[request.pool]
             by_pool[pool].requests.append(pool.part.request_within(request))
             by_pool[pool].placed.append(pool.part.placed_within(placed))
         for pool, own in by_pool.items():
             pool.planner.tell(own)
+
+    def _tell_of_waiting(self, jobs: WaitingJobs) -> None:
+        by_pool = defaultdict[_Pool, list[Request]](list)
+        for request in jobs.requests:
+            pool = self._pool_of[request.name] = self._named[request.pool]
+            by_pool[pool].append(pool.part.request_within(request))
+        for pool, own in by_pool.items():
+            pool.planner.tell(WaitingJobs(own))
 
     def _note(self, news: Decision) -> None:
         if isinstance(news, Standing):

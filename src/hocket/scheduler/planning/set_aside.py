@@ -28,6 +28,7 @@ from hocket.model.planning import (
     Running,
     RunningJobs,
     Waiting,
+    WaitingJobs,
 )
 from hocket.scheduler.timeouts import BEST_FIT_S, WITHHELD_S
 
@@ -88,6 +89,8 @@ def as_told(facts: list[Fact], aside: Mapping[str, Treatment]) -> Iterator[Fact]
                 own = [(it, at, _treatment(it.name, aside)) for it, at in fact]
                 requests = [_plain(it) if how else it for it, _, how in own]
                 yield RunningJobs(requests, [_untimed(at) if how else at for _, at, how in own])
+            case WaitingJobs(requests):
+                yield from as_told([JobView(it.name, it) for it in requests], aside)
             case _:
                 yield fact
 

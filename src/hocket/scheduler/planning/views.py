@@ -13,7 +13,7 @@ from hocket.scheduler.core.state.state import State
 
 
 def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
-    if job is None or job.array:
+    if not (job and is_the_planners(job)):
         return JobView(name)
     if job.is_placed:
         request = _request(job, ledger).at_size(job.accelerators)
@@ -23,14 +23,22 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
         return JobView(name, _request(job, ledger).at_size(claim.accelerators), placed)
     keeping = Keeping(job.accelerators, job.keeps_until_s) if job.keeps_until_s else None
     in_backoff = bool(job.backoff.until_s)
-    awaits_a_part = job.starts_with and job.backoff.awaits_a_part
-    if job.state != "queued" or (in_backoff and not keeping) or awaits_a_part:
-        return JobView(name)
     standing = None if in_backoff else job.standing
     if job.starts_with > 1 and (part := job.spec.part):
         together = Together(part.first(name), job.starts_with)
         return JobView(name, _request(job, ledger), None, standing, job.room, together=together)
     return JobView(name, _request(job, ledger), None, standing, job.room, keeping, in_backoff)
+
+
+def is_the_planners(job: Job) -> bool:
+    """Whether its view has more than a name."""
+    if job.array:
+        return False
+    if job.is_placed or job.claim:
+        return True
+    is_resting = job.backoff.until_s and not job.keeps_until_s
+    awaits_a_part = job.starts_with and job.backoff.awaits_a_part
+    return job.state == "queued" and not (is_resting or awaits_a_part)
 
 
 def _request(job: Job, ledger: Ledger) -> Request:
