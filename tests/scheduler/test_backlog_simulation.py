@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from hocket.scheduler.core.attempts import departures, loans
+from tests.scheduler.generated.checks import check_commands
 from tests.scheduler.simulation.stream import simulate_stream
 
 OTHERS = "restores", "sets", "arrays", "stops", "calendar", "relays", "sick_servers", "quotas"
@@ -36,3 +37,9 @@ def test_evictions_and_ends_may_take_many_entries(other, reached):
         if len(reached) == 2:
             return
     pytest.fail(f"the backlog was hardly used: {reached}")
+
+
+@pytest.mark.parametrize("seed", [5, 7, 9, 19, 38, 39])
+def test_any_commands_may_come_between_an_end_and_its_booking(seed, reached):
+    check_commands(seed)
+    assert reached["book"]

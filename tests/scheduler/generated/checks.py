@@ -78,7 +78,9 @@ class Checks:
         ]
         changed = {number for number, old in enumerate(before) if old != self._launches[number]}
         for number in changed - state.changes.servers:
-            for old, new in zip(before[number], self._launches[number], strict=True):
+            departed = {it.task.job for it in state.servers[number].departed}  # told once booked
+            staying = [launch for launch in before[number] if launch.job not in departed]
+            for old, new in zip(staying, self._launches[number], strict=True):
                 is_relisted = new.job in state.changes.relisted
                 assert new == (replace(old, parts=new.parts) if is_relisted else old), entry
 

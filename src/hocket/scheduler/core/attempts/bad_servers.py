@@ -205,7 +205,9 @@ def avoided_until_s(state: State, user: str, number: int) -> float:
 
 
 def avoided_by_until_s(state: State, job: Job, number: int) -> float:
-    failures = state.servers[number].cpu_failures
+    server = state.servers[number]
+    if not ((failures := server.cpu_failures) or server.failures or server.slow_for):  # as most
+        return server.avoided_until_s
     own_s = (it.avoided_until_s for it in failures if it.user == job.user and job.cores)
     return max([avoided_until_s(state, job.user, number), *own_s])
 

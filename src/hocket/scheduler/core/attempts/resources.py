@@ -93,12 +93,10 @@ def count_again(state: State, job: Job, placement: Placement) -> bool:
     if not (spec.accelerators and (spec.cores or spec.memory_gib)):
         return False
     size = ServerSize.of(cluster.pool(spec.pool))
-
-    def slots_on(number: int) -> int:
-        machine = state.servers[number].machine
-        return size.capped(machine.cores, machine.memory_gib).slots_for(spec)
-
-    if not len(placement.slots) < (slots := max(map(slots_on, placement.servers))) <= size.slots:
+    machines = (state.servers[number].machine for number in placement.servers)
+    found = {(machine.cores, machine.memory_gib) for machine in machines}
+    slots = max(size.capped(*each).slots_for(spec) for each in found)
+    if not len(placement.slots) < slots <= size.slots:
         return False
     state.put_job(replace(job, spare_slots=slots - spec.accelerators, standing=None, room=()))
     return True
