@@ -5,6 +5,9 @@ link. Equal links mean equal records, so one that has diverged is no copy. Whoev
 proposes `Stored`. A replica whose history is not whole is no copy either, until it has fetched what
 it lacks from the others. It writes new records meanwhile, or each would leave it a new gap. If no
 replica has what it lacks, they store only what the state has no room for.
+
+Writing a record takes three times as long as cancelling its job, in the same interpreter. So when
+jobs begin to end by the thousand, the writing makes way for a moment.
 """
 
 import asyncio
@@ -20,8 +23,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.jobs.admission import MOST_JOB_BYTES, has_room
-from hocket.scheduler.core.jobs.history import holes_after, unstored
+from hocket.scheduler.core.jobs.admission import MOST_JOB_BYTES, has_room, is_history_behind
+from hocket.scheduler.core.jobs.history import holes_after, last_serial, unstored
 from hocket.scheduler.core.state.audit import last_full_reading
 from hocket.scheduler.core.state.commands import GiveUpHistory, Refused, RegainHistory, Stored
 from hocket.scheduler.core.state.history_marks import Link, Reading
@@ -46,6 +49,7 @@ from hocket.scheduler.replication.peers import (
     Wanted,
 )
 from hocket.scheduler.replication.proposals import Proposals
+from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import (
     HISTORY_AWAITED_S,
     HISTORY_HUNG_S,
@@ -68,6 +72,7 @@ T = TypeVar("T")
 RECENT_BYTES = 20_000_000  # of finished jobs; beyond that they leave the state early
 
 RECORDS_A_ROUND = 1_000
+MAKES_WAY_S = 10.0  # at most, in one rush
 
 _FAULTS = sqlite3.Error, OSError, DamagedRecord, DamagedFile
 
@@ -96,6 +101,8 @@ class Keeper:
         self._over_quota: tuple[str, ...] = ()
         self._counted_s = -math.inf
         self._damage: Exception | None = None  # that is yet to be cleared away
+        self._endings, self._last_serial = Rush(), 0
+        self._calm_s = -math.inf  # when jobs were last not ending in a rush
         self._has_work, self._has_news = asyncio.Event(), asyncio.Event()
 
     @property
@@ -145,6 +152,10 @@ class Keeper:
                     await wait(self._has_work, HISTORY_ROUND_S)
 
     def changed(self) -> None:
+        before, self._last_serial = self._last_serial, last_serial(self.state)
+        if not self._endings.is_on:
+            self._calm_s = now_s()
+        self._endings.note(max(0, self._last_serial - before) if before else 0, now_s())
         if self.state.ledger.history.head.link != self._head:
             self._has_work.set()
 
@@ -431,7 +442,9 @@ class Keeper:
         is_lost = held.lacking and self._all_lack(held.lacking)
         old_s = -math.inf if is_lost else state.ledger.uptime_s - HISTORY_RECENT_S
         pressing = last_full_reading(state.ledger.history)
-        for serial, one in islice(unstored(state), RECORDS_A_ROUND):
+        is_rushed = self._endings.is_on and now_s() < self._calm_s + MAKES_WAY_S
+        most = len(self._written) if is_rushed and not is_history_behind(state) else RECORDS_A_ROUND
+        for serial, one in islice(unstored(state), most):
             uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
             if uptime_s > old_s and excess_bytes <= 0 and serial > pressing:
                 break

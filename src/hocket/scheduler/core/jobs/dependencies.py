@@ -5,7 +5,8 @@ state until all that wait for it have been told of its end. Only an end counts: 
 restarted or stopped to save has not ended, and an array ends with its last element.
 """
 
-from collections.abc import Iterator, Mapping
+import re
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -73,7 +74,10 @@ def is_singleton(spec: JobSpec) -> bool:
 
 
 def unfinished(state: State, user: str, *names: str) -> list[Job]:
-    jobs = map(state.jobs.__getitem__, state.by_key[user].values())
+    jobs: Iterable[Job] = map(state.jobs.__getitem__, state.by_key[user].values())
+    if all(names):  # a search of a packed spec is much quicker than to unpack it
+        search = re.compile(b"|".join(re.escape(name.encode()) for name in names)).search
+        jobs = (it for it in jobs if type(it.stored_spec) is not bytes or search(it.stored_spec))
     whole = [job for job in jobs if not job.is_finished and job.spec.name in names]
     return whole + [job for job in renamed_elements(state, user) if job.spec.name in names]
 
