@@ -19,7 +19,7 @@ from hocket.model.api import JobQuery, NewServer, PoolSettings
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec, new_key
-from hocket.scheduler.api import job_lists, steps
+from hocket.scheduler.api import candidates, job_lists, steps
 from hocket.scheduler.api.indexes import Indexes
 from hocket.scheduler.core.recovery.reports import with_tickets_opened
 from hocket.scheduler.core.servers.presence import desired
@@ -263,14 +263,18 @@ def test_it_counts_against_its_quota_and_its_name_holds_back_a_singleton(site):
 def client_of(site, user):
     """It reads a page for each job."""
 
-    def page(query):
+    def ask(handler, query):
         replica = Mock(state=site.state, read=AsyncMock(return_value=site.state))
-        call = Mock(input=replace(query, limit=1), is_operator=False, replica=replica, caller=me)
+        call = Mock(input=query, is_operator=False, replica=replica, caller=me)
         call.job, call.indexes = AsyncMock(side_effect=site.state.job), Indexes(replica)
-        return asyncio.run(job_lists.list_jobs(call))
+        return asyncio.run(handler(call))
+
+    def page(query):
+        return ask(job_lists.list_jobs, replace(query, limit=1))
 
     me = SimpleNamespace(name=user, operator=False, server=False)
     client = SimpleNamespace(jobs=page, whoami=lambda: me)
+    client.call = lambda route, query: ask(candidates.handlers[route], query)
     client.all_jobs = partial(Client.all_jobs, client)
     return client
 
