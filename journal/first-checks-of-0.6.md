@@ -56,7 +56,8 @@ The fault run's P2 now lets a job of one server be withdrawn on standby, by the 
 It is the seed that failed 14 jobs after a blackout in [0.5's last run](the-last-checks-of-0.5.md#the-fault-run). None failed so now. No new seed was run, and the last fixes to `--after-save` and to restores came after that commit.
 
 In `dead-leaf`, server 12 was switched off 23 s after its rack was cut off, "because it is silent, and its jobs have stalled". The schedule allows none before it has paused its own job, which was on servers 8, 9 and 13. No process ran on server 12 during the cut.
-A guess is that a job was placed there just after the cut, never began, and was then ended, which `has_ended_elsewhere` takes for a stall. Two phases would make that likelier. Neither the product nor the checker was changed.
+Its records show why. A borrower on servers 3 and 12 was told to start, and was evicted 60 ms later, as the cut began. It ended on server 3, which is a documented ground to switch off the other.
+So the product followed its rule, and the schedule does not foresee that its background load can give that ground. Neither was changed, since whether a cut-off rack should ever be switched off is itself an open bug.
 
 ## The outside check
 

@@ -76,6 +76,8 @@ async def refill(rig: PeakRig, stage: Stage) -> Figures:
     running = {task.began.job for task in rig.tasks.alive(time.time())}
     borrowers = filter(asked.borrows, observer.attempts.keys() - running)
     waiting = {job for job in borrowers if asked[job].spec.pool == DEFAULT_POOL}
+    if not waiting:
+        raise RuntimeError("no borrower waits, so the owner has evicted none")
     attempts, began_s, left = dict(observer.attempts), time.time(), set(waiting)
 
     def are_back() -> bool:

@@ -7,10 +7,8 @@ import pytest
 
 from hocket.client.logins import login_variables
 from hocket.model.batch import EXPORTED_VARIABLE
-from tests.known_bugs import known_bug, the_bug
 
 
-@known_bug("inside a job they are dropped by their names, whoever set them")
 @pytest.mark.parametrize("setting", [{"PMIX_MCA_gds": "hash"}, {"HOCKET_SAVE_EVERY_S": "600"}])
 def test_a_chained_job_keeps_its_users_settings(setting):
     with patch.dict(os.environ, setting, clear=True):
@@ -18,5 +16,4 @@ def test_a_chained_job_keeps_its_users_settings(setting):
         os.environ.update({"HOCKET_JOB": "1", EXPORTED_VARIABLE: ",".join(first)})
         second = login_variables()
     assert setting.items() <= first.items()
-    with the_bug():
-        assert setting.items() <= second.items()
+    assert setting.items() <= second.items()

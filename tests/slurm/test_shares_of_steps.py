@@ -12,7 +12,6 @@ from hocket.slurm import srun
 from hocket.slurm.commands import SRUN
 from hocket.slurm.components import Component
 from hocket.slurm.layout import lay_out, with_variables
-from tests.known_bugs import known_bug, the_bug
 from tests.slurm.comparison import job_variables
 
 
@@ -49,19 +48,15 @@ def test_steps_of_a_job_with_gpus_per_task_get_a_gpu_each(gpus_of_a_sweep):
     assert len(gpus_of_a_sweep("-N1 -n4 --gpus-per-task=1")) == 4
 
 
-@known_bug("such a step locks no GPU, and its first task is bound to the job's first")
 def test_steps_of_a_job_with_ntasks_per_gpu_get_a_gpu_each(gpus_of_a_sweep):
     gpus = gpus_of_a_sweep("-N1 -n4 --ntasks-per-gpu=1")
-    with the_bug():
-        assert len(gpus) == 4
+    assert len(gpus) == 4
 
 
-@known_bug("a step passes on its script's")
 @pytest.mark.parametrize(
     ("name", "right"), [("SLURM_CPUS_ON_NODE", ["2"]), ("SLURM_GPUS_PER_TASK", ["4", None])]
 )
 def test_a_step_has_its_own_counts_of_cores_and_gpus(first_tasks, name, right):
     (seen,) = first_tasks("-N1 -n2 -c8 --gpus-per-task=2", "--exact -n1 -c2 --gpus-per-task=4")
     assert (seen["SLURM_CPUS_PER_TASK"], seen["SLURM_GPUS_ON_NODE"]) == ("2", "4")
-    with the_bug():
-        assert seen.get(name) in right
+    assert seen.get(name) in right

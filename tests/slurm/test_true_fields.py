@@ -34,15 +34,13 @@ def submit(says):
     return lambda options: says(f"sbatch --parsable --hold --gpus=1 {options} --wrap true")
 
 
-@known_bug("it is left out")
 @pytest.mark.parametrize("field", ["CPUs/Task=4", "ArrayTaskThrottle=2"])
 def test_a_job_shows_the_fields_that_clients_check_it_by(admin, says, submit, field):
     says(f"hocket pool {admin.pools()[0].name} --cores-per-server=96 --memory-gib=960")
     job = submit("--cpus-per-task=4 --array=0-5%2")
     shown = says(f"scontrol show job {job}").split()
     assert f"ArrayJobId={job}" in shown
-    with the_bug():
-        assert field in shown
+    assert field in shown
 
 
 @known_bug("it says only whether `scontrol requeue` is allowed")
@@ -65,10 +63,8 @@ def test_a_borrower_is_not_shown_with_the_qos_of_owners(admin, says):
         assert shown == "borrow"
 
 
-@known_bug("its list of servers is empty both for all and for none")
 def test_a_maintenance_whose_only_server_is_removed_is_not_shown_with_all(says):
     says("hocket reservation add fan --maintenance --servers=server1 --duration=1h")
     says("hocket server remove server1")
     calendar, reservation = says("hocket calendar"), says("scontrol show reservation")
-    with the_bug():
-        assert "all of" not in calendar and "ALL_NODES" not in reservation
+    assert "all of" not in calendar and "ALL_NODES" not in reservation

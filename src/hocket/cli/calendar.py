@@ -53,7 +53,7 @@ def _row(entry: ReservationView) -> list[object]:
         *dates,
         ",".join(("maintenance",) * entry.maintenance + entry.tenants + entry.users),
         sum(entry.sizes.values()),
-        entry.servers or f"all of {words.listing(list(entry.sizes))}",
+        f"all of {words.listing(list(entry.sizes))}" if entry.has_whole_pools else entry.servers,
         entry.reason,
     ]
 

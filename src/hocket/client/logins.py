@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hocket.client.errors import Refused
 from hocket.gate.tap_paths import without_taps
 from hocket.model import patterns
-from hocket.model.batch import DEFAULTS_VARIABLE, TORCHRUN_VARIABLE
+from hocket.model.batch import DEFAULTS_VARIABLE, EXPORTED_VARIABLE, TORCHRUN_VARIABLE
 from hocket.model.errors import complain
 from hocket.model.flow_settings import (
     FILED_VARIABLE,
@@ -52,6 +52,8 @@ _OF_A_RENDEZVOUS = patterns.lazy(
     r"(LOCAL|GROUP|ROLE|NODE|CROSS)_(RANK|WORLD_SIZE)|WORLD_SIZE|(PET_)?MASTER_(ADDR|PORT)"
     r"|PET_(NNODES|NODE_RANK|LOCAL_ADDR|RDZV_(ID|ENDPOINT))|(TORCHELASTIC|OMPI_COMM_WORLD|PMIX?)_.*"
 )
+# A job may be given these, but those that it was submitted with are its user's.
+_ALSO_SETTINGS = patterns.lazy(r"PMIX_MCA_.*|HOCKET_SAVE_EVERY_S")
 # These differ between two logins of one person.
 _OF_A_LOGIN = patterns.lazy(
     r"(SSH|XDG_SESSION|DBUS|TMUX|VSCODE|ITERM|LC_TERMINAL)(_.*)?|KRB5CCNAME"
@@ -139,9 +141,11 @@ def login_variables() -> dict[str, str]:
     variables = {name: it for name, it in variables.items() if f"{name}={it}" not in defaults}
     if "PATH" in variables:
         variables["PATH"] = _JOBS_COMMANDS.sub("", variables["PATH"])
+    submitted = os.environ.get(EXPORTED_VARIABLE, "").split(",")
+    chosen = set(filter(_ALSO_SETTINGS.fullmatch, submitted))
     for name, value in list(variables.items()):
         is_given = _OF_AN_ALLOCATION.fullmatch(name) or _OF_A_RENDEZVOUS.fullmatch(name)
-        if is_in_a_job and (is_given or name in _OF_A_JOB):
+        if is_in_a_job and (is_given or name in _OF_A_JOB) and name not in chosen:
             del variables[name]
         elif NOT_TEXT.search(name + value):
             complain(f"hocket: the variable {name!a} is not passed on, since it is not UTF-8")

@@ -67,6 +67,10 @@ class ReservationView(Struct, frozen=True):
     in_the_way: tuple[str, ...]  # the first jobs that may run into it, and will not be stopped
     jobs_in_the_way: int
 
+    @property
+    def has_whole_pools(self) -> bool:
+        return bool(self.sizes) and not self.servers
+
 
 class Calendar(Struct, frozen=True):
     reservations: list[ReservationView]  # by their starts

@@ -124,6 +124,9 @@ def lay_out(
     for rank, node_id in enumerate(order):
         ranks[node_id].append(rank)
     common, widths = _variables(options, shape, step_hosts), _widths(where)
+    wholes, cpus_per_task = _wholes(where.variables, len(hosts)), number(asked, "cpus-per-task")
+    if gpus_per_task := gpu_counts(asked).per_task:
+        common["SLURM_GPUS_PER_TASK"] = str(gpus_per_task)
     rendezvous = Rendezvous(step_hosts, _needs_plain_addresses(options, command))
     # Only sruns that lock the same file may take each other's GPUs for abandoned.
     locker = where.variables["HOCKET_SERVER"] + "+" * is_in_a_later_component()
@@ -141,6 +144,9 @@ def lay_out(
             "SLURM_GPUS_ON_NODE": str(len(places)),
             "SLURM_STEP_GPUS": ",".join(slots[place] for place in places),
         }
+        if cpus := wholes[node].cpus:
+            asked_cpus = (cpus_per_task or cpus) * len(ranks[node_id])
+            of_node["SLURM_CPUS_ON_NODE"] = str(min(cpus, asked_cpus))
         of_node |= {"HOSTNAME": hosts[node]} if LISTED_VARIABLE in os.environ else {}
         for local, rank in enumerate(ranks[node_id]):
             own = gpus_of_task(asked, places, local)

@@ -135,7 +135,7 @@ def cores_by_use(nodes: Sequence[Node]) -> list[int]:
 
 
 def reservation_flags(entry: ReservationView) -> list[str]:
-    return ["MAINT"] * entry.maintenance + ["IGNORE_JOBS"] + ["ALL_NODES"] * (not entry.servers)
+    return ["MAINT"] * entry.maintenance + ["IGNORE_JOBS"] + ["ALL_NODES"] * entry.has_whole_pools
 
 
 def nodes_of(

@@ -61,6 +61,7 @@ def shape_of(
     if max(counts) > (most := min(tasks_per_node or tasks, MOST_TASKS_ON_A_NODE)):
         raise HocketError(f"{tasks} tasks do not fit on {nodes} nodes, at {most} on each")
     on_a_node = gpus_per_node or ceil(gpus / nodes) or gpus_per_task * max(counts)
+    on_a_node = on_a_node or min(width, _gpus_for_tasks(options, max(counts)))
     if on_a_node > width:
         raise HocketError(f"it asks for {on_a_node} GPUs on a node, and there are {width}")
     return Shape(counts, on_a_node)
@@ -107,9 +108,15 @@ def gpus_on_each(options: Options, shape: Shape) -> list[int]:
     if gpus_per_node:
         return [shape.gpus] * len(shape.tasks)
     return [
-        max(share, per_task * tasks, min(1, shape.gpus))
+        max(share, per_task * tasks, min(shape.gpus, _gpus_for_tasks(options, tasks) or 1))
         for share, tasks in zip(evenly(gpus, len(shape.tasks)), shape.tasks, strict=True)
     ]
+
+
+def _gpus_for_tasks(options: Options, tasks: int) -> int:
+    """By --ntasks-per-gpu, if no other option counts them."""
+    per_gpu = None if options.keys() & GPU_OPTIONS else number(options, "ntasks-per-gpu")
+    return ceil(tasks / per_gpu) if per_gpu else 0
 
 
 def most_nodes(options: Options) -> int:

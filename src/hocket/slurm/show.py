@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hocket.client import Client
 from hocket.model import hostlist
 from hocket.model.api import JobDetail, JobQuery, JobSummary
-from hocket.model.arrays import MOST_ELEMENTS
+from hocket.model.arrays import MOST_ELEMENTS, parse_array
 from hocket.model.batch import CLUSTER_NAME
 from hocket.model.calendar_api import ReservationView
 from hocket.model.errors import HocketError
@@ -103,6 +103,9 @@ def _jobs(client: Client, job: str | None) -> Iterator[tuple[JobDetail]]:
 def _job(job: JobDetail) -> Record:
     spec, (array, _, index) = job.spec, job.job.partition("_")
     of_array = {"ArrayJobId": array, "ArrayTaskId": index.strip("[]")} if index else {}
+    if index and spec.array and (limit := parse_array(spec.array).limit):
+        of_array["ArrayTaskThrottle"] = str(limit)
+    gpus = words.gpus_per_node(job)
     nodes = f"{job.fewest_servers}-{job.servers}" if job.fewest_servers else job.servers
     host = words.first_node(job)
     return [
@@ -126,7 +129,8 @@ def _job(job: JobDetail) -> Record:
         {"Reservation": spec.reservation} if spec.reservation else {},
         {"NodeList": job.nodes or "(null)"},
         {"BatchHost": host} if host else {},
-        {"NumNodes": nodes, "NumCPUs": job.cores * job.servers},
+        {"NumNodes": nodes, "NumCPUs": job.cores * job.servers}
+        | {"CPUs/Task": spec.env.get("SLURM_CPUS_PER_TASK", 1)},
         {"SegmentSize": spec.segment} if spec.segment > 1 else {},
         {"ReqTRES": words.resources(job), "AllocTRES": words.resources(job) if host else "(null)"},
         {"MinCPUsNode": job.cores, "MinMemoryNode": words.size(words.memory_mib(job))},
@@ -134,6 +138,7 @@ def _job(job: JobDetail) -> Record:
         {"WorkDir": spec.workdir or ""},
         {"StdErr": words.file(job, spec.error or spec.output)},
         {"StdOut": words.file(job, spec.output)},
+        {"TresPerNode": gpus} if gpus else {},
     ]
 
 

@@ -56,6 +56,7 @@ from hocket.slurm.layout import (
     with_variables,
 )
 from hocket.slurm.options import Options, cannot_honour, is_on, number, time_limit_s
+from hocket.slurm.shape import GPU_OPTIONS
 from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams, say
 from hocket.slurm.task_input import pass_input, passes_input
@@ -208,7 +209,10 @@ def _step_variables(options: Options, where: Component) -> dict[str, str]:
         if kinds & {"ALL", name.rpartition("_")[2]}
     }
     inherited |= {name: os.environ[name] for name in pyxis.kept_variables(options)}
-    return slurms | inherited | assigned | umask_variable() | limits
+    of_the_job = slurms | inherited
+    if options.keys() & GPU_OPTIONS:
+        of_the_job.pop("SLURM_GPUS_PER_TASK", None)
+    return of_the_job | assigned | umask_variable() | limits
 
 
 def _container(options: Options) -> StepContainer | None:

@@ -3,7 +3,6 @@
 from types import SimpleNamespace
 
 from hocket.agent.shim import time_limit
-from tests.known_bugs import known_bug, the_bug
 
 LIMIT_S, LEAD_S = 3600, 1800
 
@@ -30,8 +29,6 @@ def test_it_comes_again_after_an_extension_beyond_its_lead(monkeypatch):
     assert notices_after(LEAD_S, monkeypatch) == 1
 
 
-@known_bug("a notice is forgotten only once the end is further away than its lead")
 def test_it_comes_again_after_a_short_extension(monkeypatch):
     notices = notices_after(900, monkeypatch)
-    with the_bug():
-        assert notices == 1
+    assert notices == 1

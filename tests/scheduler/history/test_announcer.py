@@ -209,3 +209,12 @@ def test_no_job_is_skipped_if_an_earlier_note_of_the_same_round_prevails(monkeyp
     teller._new, teller._as_of = {4: 4, 5: 5, 6: 6}, (replica.state.ledger.epoch, 1)
     teller._begin(Announcements(1, True, recorded), tasks)
     assert list(teller._new) == list(range(recorded + 1, 10))
+
+
+def test_a_part_is_told_with_its_set(site):
+    alice = site.client("alice")
+    alice.cancel(job := alice.submit_set([JobSpec(("x",), 1, **HELD)] * 2).job)
+    eventually(lambda: len(jobs_heard(site)) == 2)
+    record = next(it for it in heard(site) if it["job"] == job)
+    assert {it["job"] for it in record["parts"]} == jobs_heard(site)
+    assert record["cancelled_with_the_set"] == list(alice.status(job).cancelled_with_the_set)

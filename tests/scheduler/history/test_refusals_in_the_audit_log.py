@@ -10,13 +10,11 @@ from hocket.model.api import Problem
 from hocket.model.job_signals import SignalJob
 from hocket.model.messages import AskStep, Desired, StepReply, TaskStatus
 from hocket.model.spec import JobSpec
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.history.test_audit import audited
 from tests.waiting import eventually
 
 
-@known_bug("it is noted before the shims are asked, and nothing follows their refusal")
-def test_a_signal_that_reached_nobody_is_left_out_or_shown_as_refused(served, monkeypatch):
+def test_a_signal_that_reached_nobody_is_shown_as_refused(served, monkeypatch):
     monkeypatch.setattr("hocket.scheduler.agents.sessions.STEP_S", 1e6)
     admin, agent = served.client(), served.agent(0)
     job = served.client("alice").submit(JobSpec(("train",), 8, workdir="/")).job
@@ -31,5 +29,4 @@ def test_a_signal_that_reached_nobody_is_left_out_or_shown_as_refused(served, mo
         with pytest.raises(Refused, match=steps.ENDING):
             answer.result()
     changes = audited(admin)
-    with the_bug():
-        assert not changes or steps.ENDING in changes[-1].answer
+    assert steps.ENDING in changes[-1].answer

@@ -30,6 +30,7 @@ class TimeLimit:
             self.limit_s or _FOREVER_S
         )
         if not self.is_reached():
+            self._has_given_notice &= (limit_s or _FOREVER_S) <= (self.limit_s or _FOREVER_S)
             self.version, self.limit_s = version, limit_s
             self._export()
 
@@ -54,7 +55,7 @@ class TimeLimit:
         return self.left_s <= 0
 
     def take_notice(self, before_s: float) -> bool:
-        """True once the end is that near, and again if it has been put off and nears anew."""
+        """True once the end is that near, and once more for each time that it is put off."""
         had_given, self._has_given_notice = self._has_given_notice, self._is_near(before_s)
         return self._has_given_notice and not had_given
 

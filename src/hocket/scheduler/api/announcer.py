@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hocket.scheduler import timeouts
 from hocket.scheduler.api import serial_runs
-from hocket.scheduler.api.jobs import detail
+from hocket.scheduler.api.jobs import with_its_set
 from hocket.scheduler.core.jobs.history import last_serial
 from hocket.scheduler.core.state.announcements import Announcements
 from hocket.scheduler.core.state.commands import Announced, Refused
@@ -140,7 +140,7 @@ class Announcer:
                 return _Outcome(f"record {serial:,} of the history cannot be read")
 
     async def _run_for(self, job: Job) -> str:
-        record = json.encode(detail(self._replica, job)).decode() + "\n"
+        record = json.encode(await with_its_set(self._replica, job)).decode() + "\n"
         code, output = await run_program(self._command, timeouts.ANNOUNCE_S, record)
         if code == 0:
             return ""

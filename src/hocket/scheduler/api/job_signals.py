@@ -65,7 +65,8 @@ async def _ask_all(call: Call[StepQuery] | Call[SignalJob], verb: StepVerb) -> R
     body = _for_shims(job, call.input) if isinstance(call.input, SignalJob) else b"{}"
     if body is None:
         return RunningSteps({}, [])
-    if verb == "signal" and job.user != call.caller.name:
+    is_noted = verb == "signal" and job.user != call.caller.name
+    if is_noted:  # first, so that no signal goes unrecorded
         await call.change(Note(f"Job {job.id} of {job.user} is to be signalled."))
     question = AskStep(0, job.id, job.attempt, job.user, job.key, verb, EVERY_STEP, body)
 
@@ -87,6 +88,9 @@ async def _ask_all(call: Call[StepQuery] | Call[SignalJob], verb: StepVerb) -> R
         problem = next(iter(problems.values()))
         names = listing([state.server_name(servers[rank]) for rank in problems])
         is_untouched = len(problems) == len(answers) and {*problems.values()} == {problem}
+        if is_noted and is_untouched and problem.code != "unknown":
+            note = Note(f"The signal to job {job.id} was refused: {problem.message}.")
+            await call.replica.write(call.once(note, "refused", audited_as=call.in_words))
         raise Refused(problem.code if is_untouched else "unknown", f"{names}: {problem.message}")
     found = {rank: it.steps for rank, it in answers.items() if isinstance(it, LocalSteps)}
     return RunningSteps({rank: own for rank, own in found.items() if own}, list(problems))

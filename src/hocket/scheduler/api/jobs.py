@@ -147,7 +147,7 @@ async def status(call: Call[api.Input]) -> api.JobDetail:
     if job.is_placed:
         await call.replica.summaries.refresh([job.id])
         job = await recall.find(call.replica.history, job.id)
-    shown = await _with_its_set(call.replica, job)
+    shown = await with_its_set(call.replica, job)
     return sets.with_what_it_would_end(call.replica.state, job, shown)
 
 
@@ -162,7 +162,7 @@ async def script(call: Call[api.Input]) -> Script:
     return Script(job.spec.batch.script)
 
 
-async def _with_its_set(replica: Replica, job: Job) -> api.JobDetail:
+async def with_its_set(replica: Replica, job: Job) -> api.JobDetail:
     shown = detail(replica, job)
     if not job.spec.part:
         return shown
@@ -184,7 +184,7 @@ async def why(call: Call[api.Input]) -> api.Why:
     seems_alone = isinstance(explanation, Running) and not explanation.neighbours
     overloaded = await _overloaded(call, job) if seems_alone else {}
     job, cluster = await recall.find(replica.history, job.id), replica.state.ledger.cluster
-    shown = await _with_its_set(replica, job)
+    shown = await with_its_set(replica, job)
     if isinstance(explanation, Running) != job.is_placed or job.is_finished:
         explanation, overloaded = None, {}
     neighbours = overloaded | (explanation.neighbours if isinstance(explanation, Running) else {})
