@@ -11,6 +11,7 @@ guarded on the time of the last restore, and fails if that has changed since the
 import asyncio
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
@@ -87,6 +88,9 @@ class Store:
         self._endpoints = list(endpoints)  # the one in use comes first
         self._deadline_s = deadline_s
         self._term = 0  # of etcd's leader, as last heard
+        # By endpoint: the calls that have waited for a while, with the term in which each began.
+        self._slow = defaultdict[str, dict[asyncio.Timeout, int]](dict)
+        self._watchers: dict[str, asyncio.Task[None]] = {}
 
     async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
         """Carry out `operations` if every guard holds. It is never sent a second time."""
@@ -155,37 +159,44 @@ class Store:
 
     async def _ask(self, endpoint: str, request: object) -> "_Transacted":
         """An election ends the wait, since what went to a dead leader is never answered."""
-        term = self._term
-        watching: asyncio.TimerHandle | asyncio.Task[None]
-
-        def watch() -> None:  # most calls are over by now, and need no task
-            nonlocal watching
-            watching = asyncio.create_task(self._end_at_an_election(wait, endpoint, term))
-
+        loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(None) as wait:
-                watching = asyncio.get_running_loop().call_later(TERM_POLL_S, watch)
+                # Most calls are over by then.
+                watching = loop.call_later(TERM_POLL_S, self._watch, wait, endpoint, self._term)
                 try:
                     answer = await self._gateway.call(
                         endpoint, "kv/txn", request, _Transacted, self._deadline_s
                     )
                 finally:
                     watching.cancel()
+                    self._slow[endpoint].pop(wait, None)
         except TimeoutError:
             raise OutcomeUnknown(f"the store at {endpoint} has a new leader") from None
         self._term = answer.header.raft_term
         return answer
 
-    async def _end_at_an_election(self, wait: asyncio.Timeout, endpoint: str, term: int) -> None:
-        while term:
+    def _watch(self, wait: asyncio.Timeout, endpoint: str, term: int) -> None:
+        if term:
+            self._slow[endpoint][wait] = term
+            if endpoint not in self._watchers or self._watchers[endpoint].done():
+                self._watchers[endpoint] = asyncio.create_task(self._end_at_an_election(endpoint))
+
+    async def _end_at_an_election(self, endpoint: str) -> None:
+        """One task serves all slow calls, and outlives them.
+
+        On a busy replica every call is slow, and one that is cancelled loses its connection.
+        """
+        slow = self._slow[endpoint]
+        while slow:
             with suppress(OutcomeUnknown):  # only a member that has a leader answers
                 now = await self._gateway.call(
                     endpoint, "maintenance/status", {}, _Answer, HEALTH_S
                 )
-                if now.header.raft_term > term:
+                for wait in [wait for wait, term in slow.items() if now.header.raft_term > term]:
                     self._term = now.header.raft_term
                     wait.reschedule(0)
-                    return
+                    del slow[wait]
             await asyncio.sleep(TERM_POLL_S)
 
     def _leave(self, endpoint: str, error: OutcomeUnknown) -> None:
