@@ -38,12 +38,12 @@ def _plan() -> None:
         servers = list(itertools.islice(order, self.cluster.servers_for(request.accelerators)))
         return servers if servers[-1] < self.cluster.servers else usual(self, request)
 
-    def lend(self: Lender, jobs: list[Request], vacant: Any, vacant_slots: Any) -> Any:
+    def lend(self: Lender, jobs: list[Request], vacancies: Any) -> Any:
         for request in jobs:
-            if job := self._join(request, vacant_slots * ~vacant):
+            if job := self._join(request, vacant := vacancies.but(self._closed_to(request))):
                 return job
             wanted = self._slots.servers_for(request.accelerators)
-            if len(servers := vacant.nonzero()[0][-wanted:].tolist()) == wanted:
+            if len(servers := vacant.is_offered.nonzero()[0][-wanted:].tolist()) == wanted:
                 return self._start(request, servers)
         return None
 

@@ -4,7 +4,7 @@ A setting has three words. docs/workloads.md says what they mean.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice, product
 
 import numpy as np
@@ -18,6 +18,7 @@ from hocket.planner.compiled import Ints
 from hocket.planner.job import Job
 from hocket.planner.lending.by_rack import ByRack
 from hocket.planner.lending.lender import Lender
+from hocket.planner.lending.vacancies import Vacant
 from hocket.planner.policies.baselines import BACKFILL_DEPTH
 from hocket.planner.policies.nested import Nested
 from hocket.planner.policies.reservations import ByCount
@@ -83,7 +84,7 @@ class Scavenging(Nested):
             return [int(shared[free[shared].argmin()])]
         return self.on(request, ByRack(slots, free == slots.width))
 
-    def on(self, request: Request, offered: ByRack) -> list[int]:
+    def on(self, request: Request, offered: Sequence[list[int]]) -> list[int]:
         return self._select(list(offered), request)
 
     def is_compact(self, request: Request, by_rack: Ints) -> bool:
@@ -120,10 +121,10 @@ class _Scavengers(Lender):
     def _front(self) -> list[Request]:
         return list(islice(self.queue, BACKFILL_DEPTH))
 
-    def _rank(self, request: Request) -> tuple[float, ...]:
+    def _order(self, request: Request) -> tuple[float, ...]:
         return (-request.accelerators if self._patience_s else 0,)
 
-    def _try(self, request: Request, offered: ByRack) -> Job | None:
+    def _try(self, request: Request, offered: Vacant) -> Job | None:
         waited_s = self._now_s - self._queued_s.get(request.name, request.submit_s)
         if waited_s < self._patience_s and not self._planner.is_compact(request, offered.counts):
             return None

@@ -13,6 +13,7 @@ from hocket.planner.job import Job
 from hocket.planner.slots import Slots
 
 NOBODY = 0  # the row of a slot that is not lent, which costs nothing
+FEW = 8  # servers of a job, for which a loop is quicker than building an index
 _ROW = np.dtype(
     [
         ("size", float),  # the servers' worth of accelerators that it holds
@@ -65,10 +66,19 @@ class Borrowers:
 
     def _hold(self, job: Job, row: int, sign: int) -> None:
         """Views come one at a time, so the next borrower may be there before the last has gone."""
-        at, where = job.placement, np.ix_(job.placement.servers, job.placement.slots)
-        others = self.holder[where] * (self.holder[where] != row)
-        self.holder[where] = row if sign > 0 else others
-        self.lent[list(at.servers)] += sign * len(at.slots)
+        at = job.placement
+        if len(at.servers) > FEW:
+            where = np.ix_(at.servers, at.slots)
+            self.holder[where] = (
+                row if sign > 0 else self.holder[where] * (self.holder[where] != row)
+            )
+            self.lent[list(at.servers)] += sign * len(at.slots)
+        for server in at.servers if len(at.servers) <= FEW else ():
+            own = self.holder[server]
+            for slot in at.slots:
+                if sign > 0 or own.item(slot) == row:
+                    own[slot] = row * (sign > 0)
+            self.lent[server] += sign * len(at.slots)
         self.held[job.request.tenant] += sign * job.request.accelerators
 
     def note(self, name: str, **columns: float) -> None:
@@ -116,7 +126,7 @@ class Borrowers:
 
     def vacant_slots(self) -> Ints:
         """By server, at least so many. An owner's slot that is still lent counts twice."""
-        return np.asarray(self._slots.free_counts - self.lent).clip(0)
+        return np.asarray(np.maximum(self._slots.free_counts - self.lent, 0))
 
     def cheapest_slots(self, server: int, count: int, costs_s: Floats) -> tuple[float, list[int]]:
         """Of the slots that no owner holds, with what evicting their borrowers costs."""

@@ -14,40 +14,27 @@ from hocket.model import fit
 from hocket.model.job import Request
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Ended, JobView, Placed, Waiting
-from hocket.planner.compiled import Flags, Ints
+from hocket.model.server_set import ServerSet
+from hocket.planner.compiled import Flags
 from hocket.planner.job import Job
 from hocket.planner.lending.borrowers import Borrowers
-from hocket.planner.lending.by_rack import ByRack
+from hocket.planner.lending.foremost import DEPTH, BorrowersQueue, Rank
 from hocket.planner.lending.graces import Graces, Slack
-from hocket.planner.masks import all_of
+from hocket.planner.lending.vacancies import Vacancies, Vacant, open_but
 from hocket.planner.placement.choosing import in_whole_segments, tightest_racks
 from hocket.planner.queueing.calendar import Calendar
-from hocket.planner.queueing.kinds import Kinds, Marks
-from hocket.planner.queueing.queue import Line, Queue
-from hocket.planner.slots import Slots, as_array
+from hocket.planner.queueing.kinds import Kinds
+from hocket.planner.slots import Slots
 
-DEPTH = 30  # borrowers of each line that are considered
 STARTS_PER_CALL = 8
-
-
-class _Queue(Queue):
-    """Borrowers that are barred in different ways have different lines, so that none is hidden."""
-
-    def _with(self, marks: Marks, request: Request) -> Request:
-        return request
-
-    def _line_by(self, marks: Marks, request: Request) -> Line:
-        priority, size, rest = self.line_of(request)
-        bars = marks.closed, len(marks.too_small), int(request.grace_s).bit_length()
-        return priority, size, (rest, bars)
 
 
 class Lender:
     """This one takes the tightest racks, as the plain policies do."""
 
     def __init__(self, slots: Slots, calendar: Calendar, scene: fit.Scene) -> None:
-        self._slots, self._calendar, self._scene = slots, calendar, scene
-        self.borrowers, self.queue = Borrowers(slots), _Queue(Kinds(calendar, scene))
+        self._slots, self._calendar = slots, calendar
+        self.borrowers, self.queue = Borrowers(slots), BorrowersQueue(Kinds(calendar, scene))
         self.busy = False
         self.limits: dict[str, int] = {}  # by tenant, the most accelerators that it may borrow
         self.lent_elsewhere: Mapping[str, int] = {}  # likewise, what it has in other pools
@@ -107,9 +94,11 @@ class Lender:
 
     def starts(self, now_s: float, slack: Slack) -> Iterator[Job]:
         self._now_s, self.busy = now_s, False
+        vacancies = self._vacancies()
         for _ in range(STARTS_PER_CALL):
-            if not (self.queue and (job := self._next(slack))):
+            if not (job := self._start_one(self._allowed(vacancies.most, slack), vacancies)):
                 return
+            vacancies.take(job.placement)
             yield job
         self.busy = True
 
@@ -129,66 +118,62 @@ class Lender:
             return None
         return Waiting("loan limit" if request.fewest > self._allowance(request) else "loan")
 
-    def _next(self, slack: Slack) -> Job | None:
-        slots, vacant = self._slots, self.borrowers.vacant()
-        vacant_slots = self.borrowers.vacant_slots()
-        most = max(int(vacant.sum()) * slots.width, int(vacant_slots.max()))
-        return self._start_one(self._allowed(most, slack), vacant, vacant_slots)
+    def _vacancies(self) -> Vacancies:
+        return Vacancies(self._slots, self.borrowers, ServerSet(few=self.unlent))
 
     def _allowed(self, most: int, slack: Slack) -> list[Request]:
         """In order, the foremost that may start on so many accelerators."""
-        front = self._front() if most else []
-        sized = (it.up_to(min(most, self._allowance(it))) for it in front if it.fewest <= most)
-        allowed = [
-            each
-            for each in sized
-            if each.accelerators <= self._allowance(each) and slack.allows(each, self._now_s)
-        ]
-        return sorted(allowed, key=self._rank)
+        sized = (self._sized(it, most, slack) for it in (self._front() if most else ()))
+        return sorted(filter(None, sized), key=self._order)
+
+    def _sized(self, request: Request, most: int, slack: Slack) -> Request | None:
+        """At its largest size that is allowed, if any is."""
+        if request.fewest > (allowed := min(most, self._allowance(request))):
+            return None
+        sized = request.up_to(allowed)
+        return sized if slack.allows(sized, self._now_s) else None
 
     def _front(self) -> list[Request]:
         return self.queue.front(DEPTH)
 
-    def _rank(self, request: Request) -> tuple[float, ...]:
-        return -request.priority, -request.accelerators, self.borrowers.held[request.tenant]
+    def _order(self, request: Request) -> Rank:
+        return *self._rank(request), self.borrowers.held[request.tenant]
+
+    def _rank(self, request: Request) -> Rank:
+        return -request.priority, -request.accelerators
 
     def _allowance(self, request: Request) -> float:
         held = self.borrowers.held[request.tenant] + self.lent_elsewhere.get(request.tenant, 0)
         return self.limits.get(request.tenant, math.inf) - held
 
-    def _start_one(self, jobs: list[Request], vacant: Flags, vacant_slots: Ints) -> Job | None:
+    def _start_one(self, jobs: list[Request], vacancies: Vacancies) -> Job | None:
         for request in jobs:
-            is_open = self._open_to(request)
-            if job := self._join(request, vacant_slots * (is_open & ~vacant)):
+            if job := self._join(request, offered := vacancies.but(self._closed_to(request))):
                 return job
-            offered = ByRack(self._slots, vacant & is_open)
             if (fitted := self._fitted(request, offered)) and (job := self._try(fitted, offered)):
                 return job
         return None
 
-    def _fitted(self, request: Request, offered: ByRack) -> Request | None:
+    def _fitted(self, request: Request, offered: Vacant) -> Request | None:
         most = self._slots.most_for(request, offered.counts) * self._slots.width
         return request.up_to(most) if request.fewest <= most else None
 
+    def _closed_to(self, request: Request) -> ServerSet:
+        """To one that waits, beside those that are lent to nobody."""
+        closed, _, too_small = self.queue.kinds.marks(request.name)
+        if not (request.exclude or request.avoid):
+            return too_small | closed
+        return self._slots.avoided(replace(request, too_small=too_small)) | closed
+
     def _open_to(self, request: Request) -> Flags:
         """By server."""
-        is_open = np.ones(len(self._slots.rack_of), np.bool_)
-        closed = all_of(fit.bars(request, self._scene, "equipment"))
-        is_open[as_array(self._slots.avoided(replace(request, too_small=closed)))] = False
-        is_open[as_array(self.unlent)] = False
-        if self._calendar.entries:
-            is_open[as_array(self._calendar.closed_to(request, self._now_s))] = False
-        return is_open
+        return open_but(self._slots, self._closed_to(request), ServerSet(few=self.unlent))
 
-    def _join(self, request: Request, vacant_slots: Ints) -> Job | None:
-        """The fullest of the part-used servers that has room."""
-        if request.accelerators >= self._slots.width:
-            return None
-        if not len(roomy := np.flatnonzero(vacant_slots >= request.accelerators)):
-            return None
-        return self._start(request, [int(roomy[vacant_slots[roomy].argmin()])])
+    def _join(self, request: Request, offered: Vacant) -> Job | None:
+        server = offered.fullest(request.accelerators)
+        return None if server is None else self._start(request, [server])
 
-    def _try(self, request: Request, offered: ByRack) -> Job | None:
+    def _try(self, request: Request, offered: Vacant) -> Job | None:
         slots, wanted = self._slots, self._slots.servers_for(request.accelerators)
         idle = in_whole_segments(list(offered), request.segment)
         if slots.is_split and wanted > offered.counts.max():
@@ -199,7 +184,7 @@ class Lender:
         return self._start(request, tightest_racks(idle, wanted))
 
     def _placement(self, request: Request, servers: list[int]) -> Placement:
-        holders = self.borrowers.holder[servers[0]]
+        holders = self.borrowers.holder[servers[0]].tolist()
         vacant = sorted(slot for slot in self._slots.free_slots(servers[0]) if not holders[slot])
         return Placement(tuple(servers), tuple(vacant[: request.accelerators]))
 

@@ -8,8 +8,9 @@ journal/placing-borrowers.md has what each rule gains, and those that gained not
 """
 
 import heapq
+import itertools
 import math
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,14 +20,15 @@ from hocket.model.job import Request
 from hocket.model.plan import Plan
 from hocket.model.planning import Ended, JobView
 from hocket.planner.arrays import lengthened
-from hocket.planner.compiled import Flags, Ints
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import Departures
 from hocket.planner.job import Job
 from hocket.planner.lending.by_rack import ByRack
 from hocket.planner.lending.clearing import Clearer
+from hocket.planner.lending.foremost import Foremost, Rank
 from hocket.planner.lending.graces import Slack
-from hocket.planner.lending.lender import Lender
+from hocket.planner.lending.lender import STARTS_PER_CALL, Lender
+from hocket.planner.lending.vacancies import Vacancies, Vacant
 from hocket.planner.network.features import Features
 from hocket.planner.packing.window import Entry, Window, key_of
 from hocket.planner.placement.drafts import Draft
@@ -44,6 +46,12 @@ SHARPNESS = 4.0  # one expected to need half its grace to save fails to once in 
 SLACK_S = 0.5  # a save that ends so near its limit was cut short
 SAVER = 4.0  # times its size, in the order of starts: one that can save is cheap to evict
 REST_S = 240.0  # for which nothing is tried again while nothing changes
+IN_BULK = 128  # borrowers: if so many wait, with room for them, a call starts more than a few
+BULK_EFFORT = 1024  # of such a call, in starts within a rack, each of which takes 0.1 ms
+READING_EFFORT = 4  # likewise, of going over all servers for some that are closed
+PRICING_EFFORT = 24  # and of a place across racks, beside one for each of its servers
+
+_Steps = Iterator[float | Job]
 
 
 class PlacingLender(Lender):
@@ -66,7 +74,7 @@ class PlacingLender(Lender):
         self._priced: dict[
             Hashable, list[Draft]
         ] = {}  # for one start; jobs that are alike share them
-        self._weighed = self._told = 0
+        self._weighed = self._told = self._effort = 0
         self._tried: tuple[object, float] = None, -math.inf  # where and when nobody could start
 
     def follow(self, view: JobView, leads: bool) -> None:
@@ -89,8 +97,8 @@ class PlacingLender(Lender):
         if not (self.queue and is_due) or self.clearer.is_under_way(now_s):
             return
         since_s = lengthened(self._vacant_since_s, len(self._slots.rack_of), np.inf)
-        self._vacant_since_s = np.where(self.borrowers.vacant(), since_s.clip(max=now_s), np.inf)
-        yield from super().starts(now_s, slack)
+        self._vacant_since_s = np.where(self.borrowers.vacant(), np.minimum(since_s, now_s), np.inf)
+        yield from self._starts(now_s, slack)
         self._tried, self.clearer.for_job = (
             (None if self.busy else self._scenery(slack), now_s),
             None,
@@ -100,6 +108,38 @@ class PlacingLender(Lender):
             self.clearer.clear(waiting, self._vacant_since_s, now_s)
         if not self.busy:
             self.clearer.gather(self._allowed(self._slots.width, slack), now_s)
+
+    def _starts(self, now_s: float, slack: Slack) -> Iterator[Job]:
+        """In bulk, one that has refused its place is not offered another until the next call."""
+        self._now_s, self._effort, vacancies = now_s, 0, self._vacancies()
+        is_bulk = min(len(self.queue), vacancies.slots // self._slots.width) >= IN_BULK
+        foremost = Foremost(self.queue, self._rank, self.borrowers.held)
+
+        def sized(request: Request) -> Request | None:
+            return self._sized(request, vacancies.most, slack)
+
+        def hold() -> None:
+            self.window.hold(self._allowed(vacancies.most, slack), now_s)
+
+        def steps(request: Request) -> _Steps:
+            yield from self._steps(request, vacancies)
+            if is_bulk or not self._fitted(request, vacancies.but(self._closed_to(request))):
+                foremost.leave_out(request.name)
+
+        hold()
+        for count in itertools.count(1):
+            if not (job := self._start_the_best(foremost.in_order(sized), steps)):
+                break
+            vacancies.take(job.placement)
+            foremost.started(job.request.name)
+            self.window.forget(job.request.name)
+            yield job
+            effort = count + self._effort + READING_EFFORT * vacancies.readings
+            if count >= STARTS_PER_CALL and not (is_bulk and effort < BULK_EFFORT):
+                self.busy = True
+                return
+        if count > 1:
+            hold()
 
     def _lost_on(self, request: Request, offered: ByRack) -> float:
         """In servers' worth of time."""
@@ -119,43 +159,45 @@ class PlacingLender(Lender):
             min(slack.most_grace_s, self.longest_grace_s),
         )
 
-    def _rank(self, request: Request) -> tuple[float, ...]:
-        priority, size, *rest = super()._rank(request)
-        handicap = -HANDICAP * math.log2(-size * (SAVER if request.save_limit_s else 1.0))
-        return priority, request.name != self.clearer.for_job, handicap, *rest
+    def _rank(self, request: Request) -> Rank:
+        size = request.accelerators * (SAVER if request.save_limit_s else 1.0)
+        return -request.priority, request.name != self.clearer.for_job, -HANDICAP * math.log2(size)
 
-    def _start_one(self, jobs: list[Request], vacant: Flags, vacant_slots: Ints) -> Job | None:
+    def _start_the_best(
+        self, jobs: Iterator[tuple[Rank, Request]], steps_of: Callable[[Request], _Steps]
+    ) -> Job | None:
         """The one whose handicap and loss are least. Only the foremost so far is worked on."""
         self._weighed, self._priced = 0, {}
-        self.window.hold(jobs, self._now_s)
-        steps = [self._steps(request, vacant, vacant_slots) for request in jobs]
-        heap = [(self._rank(request)[:3], at) for at, request in enumerate(jobs)]  # sorted already
+        unseen = ((rank, at, rank, steps_of(job)) for at, (rank, job) in enumerate(jobs))
+        heap, seen = list(itertools.islice(unseen, 1)), 0
         while heap:
-            _, at = heapq.heappop(heap)
-            if isinstance(step := next(steps[at], None), Job):
+            _, at, rank, steps = heapq.heappop(heap)
+            if isinstance(step := next(steps, None), Job):
                 return step
             if step is not None:
-                priority, is_other, handicap, *_ = self._rank(jobs[at])
-                heapq.heappush(heap, ((priority, is_other, handicap + max(0.0, step - SLIGHT)), at))
+                *above, handicap = rank
+                heapq.heappush(
+                    heap, ((*above, handicap + max(0.0, step - SLIGHT)), at, rank, steps)
+                )
+            if at == seen and (following := next(unseen, None)):
+                heapq.heappush(heap, following)
+                seen += 1
         return None
 
-    def _steps(self, request: Request, vacant: Flags, vacant_slots: Ints) -> Iterator[float | Job]:
+    def _steps(self, request: Request, vacancies: Vacancies) -> _Steps:
         """Ever closer bounds on the share of its time that it would lose and inflict.
 
         The step after the last bound starts it, if it can start.
         """
         window, placer, slots = self.window, self._placer, self._slots
-        whole = window.get(request.name)
-        assert whole
-        if window.spans_racks(whole):
+        if window.spans_racks(whole := window.hold_too(request)):
             self._weighed += not window.is_weighed(whole)
             if window.is_weighed(whole) or self._weighed <= WEIGHED:
                 yield window.fair(whole).sure_loss
-        is_open, is_small = self._open_to(request), request.accelerators < slots.width
-        if is_small and (job := self._join(request, vacant_slots * (is_open & ~vacant))):
+        if job := self._join(request, offered := vacancies.but(self._closed_to(request))):
             yield job
             return
-        if not (fitted := self._fitted(request, offered := ByRack(slots, vacant & is_open))):
+        if not (fitted := self._fitted(request, offered)):
             return
         in_a_rack, most = int(offered.counts.max()), slots.servers_for(fitted.accelerators)
         if (entry := window.up_to(whole, most)).servers > in_a_rack:
@@ -165,27 +207,28 @@ class PlacingLender(Lender):
             candidate = placer.within_a_rack(features, placer.holes(offered.counts), offered)
             yield self._start_as(entry.request, features, candidate)
 
-    def _spread(self, entry: Entry, offered: ByRack) -> Iterator[float | Job]:
+    def _spread(self, entry: Entry, offered: Vacant) -> _Steps:
         """The last steps of one that no rack holds."""
         if len(self._priced) >= PRICED:
             return
         placer, shape = self._placer, self.window.shape(entry)
         if (key := (shape.job, shape.belief, key_of(offered.counts))) not in self._priced:
             self._priced[key] = placer.drafts(shape, placer.holes(offered.counts), CANDIDATES)
+            self._effort += PRICING_EFFORT + entry.servers
         if (drafts := self._priced[key]) and self._accepts(entry, offered, drafts[0].lost):
             yield drafts[0].lost / entry.servers
             best = placer.best(shape, drafts, offered)
             candidate = placer.sortable(shape, best, offered.counts, offered)
             yield self._start_as(entry.request, shape.job, candidate)
 
-    def _accepts(self, entry: Entry, offered: ByRack, lost: float) -> bool:
+    def _accepts(self, entry: Entry, offered: Vacant, lost: float) -> bool:
         request, half = entry.request, entry.servers // 2
         excess = lost / entry.servers - self.window.fair(entry).sure_loss
         if excess <= TOLERANCE or request.name == self.clearer.for_job:
             return True
-        stood_s = self._now_s - np.partition(self._vacant_since_s[offered.servers], half)[half]
-        may_use = np.count_nonzero(self._open_to(request) & self._slots.usable())
-        is_all_vacant = len(offered.servers) == may_use
+        since_s = self._vacant_since_s[offered.is_offered]
+        stood_s = self._now_s - np.partition(since_s, half)[half]
+        is_all_vacant = len(since_s) == np.count_nonzero(offered.is_open & self._slots.usable())
         return is_all_vacant or bool(excess <= TOLERANCE + stood_s / self.window.run_s(entry))
 
     def _start(self, request: Request, servers: list[int]) -> Job:

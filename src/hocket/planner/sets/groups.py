@@ -72,7 +72,8 @@ def _merged(parts: list[Request], accelerators: int, width: int, min_run_s: floa
     """It asks of every server the most that any part does, for as long as the last may stay."""
     first = parts[0]
     left_s = [part.time_limit_s and part.time_limit_s - part.ran_s for part in parts]
-    are_replicas = len({(it.accelerators, it.mesh, it.declared) for it in parts}) == 1
+    are_alike = len({(it.accelerators, it.mesh) for it in parts}) == 1
+    are_replicas = are_alike and len({it.declared for it in parts}) == 1
     return replace(
         first,
         accelerators=accelerators,
@@ -85,7 +86,7 @@ def _merged(parts: list[Request], accelerators: int, width: int, min_run_s: floa
         has_restarts=all(part.can_begin_again for part in parts),
         longest_stay_s=max(part.stay_s(min_run_s) for part in parts),
         avoid=tuple(dict.fromkeys(server for part in parts for server in part.avoid)),
-        mesh=_of_replicas(first.mesh, len(parts)) if are_replicas else (),
+        mesh=_of_replicas(first.mesh, len(parts)) if are_alike else (),
         declared=first.declared if are_replicas and first.accelerators > width else None,
         learned=None,
         recipe=None,
