@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock, call
 
 import pytest
 
@@ -11,7 +11,9 @@ from hocket.agent import relay_search
 from hocket.agent.agent import Agent
 from hocket.agent.connection import Busy, Connection, Door
 from hocket.agent.timeouts import BUSY_BORNE_S, BUSY_RETRY_S, LONGEST_ANSWER_S
-from hocket.model.messages import PING_EVERY_S, DoorFound, Homeless
+from hocket.model.formats import AGENT_PROTOCOL
+from hocket.model.frames import frame
+from hocket.model.messages import AGENT_SILENT_S, PING_EVERY_S, DoorFound, Homeless, NewEpoch
 from hocket.scheduler.timeouts import PEER_SILENT_S, RELAY_LOST_S
 from hocket.site.identity import Identity
 from tests.faults.schedules.fencing import SHORT_SILENCE_S
@@ -84,6 +86,29 @@ def test_it_stays_where_it_is_until_a_relay_that_it_prefers_greets_it(monkeypatc
     assert tried.count("replica") == 1 and tried[-2:] == ["relay0", "relay0"]
 
 
+def test_it_hangs_up_where_it_was_only_after_the_log_has_had_time_to_follow_its_move(monkeypatch):
+    monkeypatch.setattr(module, "first_to_greet", AsyncMock())
+    agent = Agent([("replica", 1)], Mock(), "here", 9000, Mock(), Mock())
+
+    async def move():
+        loop, heard = asyncio.get_running_loop(), []
+        loop.time = lambda: 0.0
+        connection = Connection(lambda _, message: heard.append(message))
+        connection.connection_made(transport := Mock())
+        await agent._leave_for_a_relay(connection, [])
+        assert connection.closed.done()
+        connection.close("the agent is done with it")
+        connection.data_received(frame(NewEpoch(2), AGENT_PROTOCOL))
+        connection.send(DoorFound())
+        assert not (heard or transport.method_calls)
+        loop.time = lambda: AGENT_SILENT_S - PING_EVERY_S
+        for _ in range(2):
+            await asyncio.sleep(0)
+        assert transport.method_calls == [call.abort()]
+
+    asyncio.run(move())
+
+
 def at_the_first_relay(monkeypatch, open_door):
     async def open_(connection, host, port, tls, patience_s):
         connection._receive(connection, Mock() if host == open_door else Homeless())
@@ -109,7 +134,7 @@ def test_a_scout_tells_its_relay_of_another_door(monkeypatch, is_scout, open_doo
 
     asyncio.run(hear())
     finds = is_scout and open_door in ("replica", "relay1")
-    assert [call.args for call in own.send.mock_calls] == [(DoorFound(),)] * finds
+    assert [each.args for each in own.send.mock_calls] == [(DoorFound(),)] * finds
     assert not own.close.called
 
 

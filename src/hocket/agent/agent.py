@@ -57,6 +57,7 @@ from hocket.agent.timeouts import (
     LONGEST_ANSWER_S,
     LONGEST_CONNECT_S,
     LONGEST_RETRY_S,
+    MOVE_S,
     TRY_REPLICA_S,
 )
 from hocket.model.api import Problem
@@ -260,15 +261,16 @@ class Agent:
         return any(time.monotonic() - since_s < BUSY_BORNE_S for since_s in self._busy_s.values())
 
     def _better_than(self, door: Door) -> list[Door]:
-        """One that was only busy is no better than another relay, and a move costs a silence."""
+        """One that was only busy is no better than another relay, and a move costs handshakes."""
         earlier = itertools.takewhile(lambda it: it is not door, self._relays)
         return [
             it for it in earlier if it is self._sought or not (door.relay and it in self._busy_s)
         ]
 
     async def _leave_for_a_relay(self, connection: Connection, better: Sequence[Door]) -> None:
+        """Its server must not seem silent meanwhile. A few such at a time hold up any wide job."""
         self._better_door = self._sought = await first_to_greet(better)
-        connection.close(f"{self._better_door} answers")
+        connection.close(f"{self._better_door} answers", linger_s=MOVE_S)
 
     def _choose(self, replicas: Iterator[Door]) -> Door:
         """The next replica to try: one that has not just failed, if there is any."""

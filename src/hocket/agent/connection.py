@@ -106,11 +106,14 @@ class Connection(asyncio.Protocol):
         if self._transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
             self.close("it reads nothing")
 
-    def close(self, why: str) -> None:
+    def close(self, why: str, linger_s: float = 0.0) -> None:
+        """While it lingers nothing is read or sent, and the other end does not know."""
         if not self.closed.done():
             self.closed.set_result(why)
             self._greeted.set()
-            if self._transport is not None:
+            if self._transport and linger_s:
+                asyncio.get_running_loop().call_later(linger_s, self._transport.abort)
+            elif self._transport:
                 self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
