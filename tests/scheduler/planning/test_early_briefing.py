@@ -90,6 +90,7 @@ async def starting(site, **settings):
         process = follower.planning._early._process
         yield follower
         running.cancel()
+    follower.planning.drop_early()
     await process.wait()
 
 
@@ -139,6 +140,24 @@ def test_it_waits_for_a_planner_that_loads_more_slowly_than_the_state(viewed):
 def another_snapshot(follower):
     follower.site.submit(JobSpec(("new",), 8))
     follower.load()
+
+
+def test_a_snapshot_of_another_past_at_the_same_position_replaces_the_first(viewed):
+    async def story():
+        async with starting(busy_site()) as follower:
+            assert await timeouts.until(lambda: follower.briefings, PATIENCE_S)
+            follower.site = site = busy_site(2)
+            site.submit(JobSpec(("other",), 16))
+            chunks = list(map(seal_chunk, snapshot.encode(site.state)))
+            assert site.state.ledger.position == follower.planning._early._position
+            await follower.planning.begin_early(site.state.ledger.position, chunks)
+            viewed.clear()
+            follower.load()
+            await follower.until_told()
+            assert not viewed
+            assert_knows(follower.host, site.state)
+
+    asyncio.run(story())
 
 
 def a_second_snapshot(follower):

@@ -128,11 +128,17 @@ class Planning:
 
     async def begin_early(self, position: int, sealed_chunks: Sequence[bytes]) -> None:
         """For a snapshot that is about to be loaded, if it is this replica's first state."""
-        is_first = not (self._early or self._log_follower.position)
-        if is_first and sum(map(len, sealed_chunks)) >= early_briefing.LEAST_BYTES:
+        self.drop_early()
+        is_large = sum(map(len, sealed_chunks)) >= early_briefing.LEAST_BYTES
+        if is_large and sealed_chunks and not self._log_follower.position:
             await (early := early_briefing.EarlyBriefing(position)).start(sealed_chunks)
             self._early = early
             self._wake.set()
+
+    def drop_early(self) -> None:
+        if self._early:
+            self._early.drop()
+            self._early = None
 
     @property
     def takeover(self) -> tuple[int, int] | None:
@@ -151,13 +157,6 @@ class Planning:
         return await self._explanations.ask(job.user if job else WHOLE_QUEUE, name)
 
     async def run(self) -> None:
-        try:
-            await self._keep_serving()
-        finally:
-            if self._early:
-                self._early.drop()
-
-    async def _keep_serving(self) -> None:
         while True:
             try:
                 await self._serve()
@@ -247,13 +246,11 @@ class Planning:
                 self._briefed, self._deciding_in, self._feed = early.settings, None, feed
                 logger.info("Briefed the planner in %.1f s, beside the loading.", took_s)
         finally:
-            self._early = None
             early.drop()
+            self._early = None if self._early is early else self._early
 
     async def _brief(self, plainly: bool) -> None:
-        if self._early:
-            self._early.drop()
-            self._early = None
+        self.drop_early()
         state, began_s = self._log_follower.state, timeouts.now_s()
         self._briefed, self._deciding_in, self._feed = self._settings(), None, Feed(state)
         facts = chain(in_columns(self._feed.take(state)), _measured(self._flows.take_all))

@@ -15,7 +15,8 @@ that dies or is deposed while it writes leaves nothing that can pile up.
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from itertools import takewhile
 from typing import Protocol
 
@@ -24,8 +25,8 @@ from msgspec import Raw, msgpack
 from hocket.model.formats import STATE, Decoder
 from hocket.scheduler.core.state import sealing
 from hocket.scheduler.core.state.commands import Agreeing, Entry
-from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.replication.loading import Loading, opened
 from hocket.scheduler.replication.voiding import Appliers
 from hocket.scheduler.upgrade import old_release
 from hocket.scheduler.upgrade.old_release import is_earlier_entry as is_earlier_entry
@@ -115,14 +116,10 @@ def _is_published(manifest: Manifest) -> Guard:
     )
 
 
-def _opened(manifest: Manifest, stored: list[Item]) -> Iterator[bytes]:
-    """One at a time, since together they are seven times as large."""
-    size_bytes = 0
-    for item in stored:
-        size_bytes += len(chunk := open_chunk(item.key, item.value))
-        yield chunk
-    if size_bytes < manifest.size_bytes:
-        raise Damaged("the store's snapshot is shorter than its manifest says")
+def _is_earlier(stored: list[Item]) -> bool:
+    """Or if there is no snapshot."""
+    first = [open_chunk(item.key, item.value) for item in stored[:1]]
+    return not first or old_release.is_earlier_snapshot(first)
 
 
 class Log:
@@ -137,6 +134,9 @@ class Log:
         self.upgraded_at = 0  # the last position that an earlier release has replayed for it
         # It is given the position and the stored chunks of a snapshot that is about to be loaded.
         self.before_loading: Callable[[int, Sequence[bytes]], Awaitable[None]] | None = None
+        self._ahead: Loading | None = None
+        self._may_load_ahead = True
+        self._announcing = asyncio.Lock()  # so that `before_loading` hears of the later one last
 
     @property
     def restored_s(self) -> int | None:
@@ -189,21 +189,38 @@ class Log:
         """
         if (stored := await self._chunks(manifest)) is None:
             return None
-        chunks = _opened(manifest, stored)
-        if not stored or old_release.is_earlier_snapshot(
-            [open_chunk(stored[0].key, stored[0].value)]
-        ):
+        ahead = self.stop_loading_ahead()
+        if _is_earlier(stored):
+            await self._announce(manifest, [])
             entries = await self._earlier_entries(manifest.position)
-            state = await old_release.upgraded(list(chunks), entries, self._site_keys)
+            chunks = list(opened(manifest, stored))
+            state = await old_release.upgraded(chunks, entries, self._site_keys)
             self.upgraded_at = max(self.upgraded_at, state.ledger.position)
             return state
+        if ahead and ahead.source == (manifest, stored):
+            return await ahead.finish()
+        del ahead
+        await self._announce(manifest, stored)
+        return await Loading(manifest, stored).finish()
+
+    async def load_ahead(self, manifest: Manifest, stored: list[Item]) -> None:
+        """A snapshot that the store is likely to have. See `loading`."""
+        with suppress(Damaged, IndexError):
+            if self._may_load_ahead and not _is_earlier(stored):
+                self._ahead = ahead = Loading(manifest, stored)
+                await self._announce(manifest, stored)
+                await ahead.in_spare_time()
+
+    def stop_loading_ahead(self) -> Loading | None:
+        ahead, self._ahead, self._may_load_ahead = self._ahead, None, False
+        if ahead:
+            ahead.has_spare_time = False
+        return ahead
+
+    async def _announce(self, manifest: Manifest, stored: list[Item]) -> None:
         if self.before_loading:
-            await self.before_loading(manifest.position, [item.value for item in stored])
-        loader = Loader()
-        for chunk in chunks:
-            loader.feed(chunk)
-            await asyncio.sleep(0)  # so that requests are answered meanwhile
-        return loader.finish()
+            async with self._announcing:
+                await self.before_loading(manifest.position, [item.value for item in stored])
 
     async def _chunks(self, manifest: Manifest) -> list[Item] | None:
         """A member that lacks the snapshot may have an earlier draft's chunks under its keys."""
