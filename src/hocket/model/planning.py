@@ -135,6 +135,7 @@ class SiteView(Struct, frozen=True, tag=True, omit_defaults=True):
     calendar: tuple[Reservation, ...] | None = None
     usage: UsageCounted | None = None
     timing: bool | None = None
+    max_delay_s: float | None = None
     stale_plans: tuple[str, ...] = ()  # running jobs that no planner has timed as they now are
     uptime_s: float | None = None  # so that one that has yet to decide can follow the calendar
     # Not of the ledger: the planner of CPU jobs tells that of trainings. See `planner.cpu.loans`.

@@ -281,6 +281,8 @@ class Planner(ABC):
         if view.calendar is not None:
             self._promises.reopen()
             self._note_calendar(view.calendar)
+        if view.max_delay_s is not None:
+            self._promises.max_delay_s = view.max_delay_s
         if view.timing is not None:
             self.timing_on = view.timing
         if usage := view.usage:

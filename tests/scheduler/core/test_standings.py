@@ -48,8 +48,8 @@ def test_a_job_that_has_had_its_turn_has_no_standing(site: Driver, end: Exit | N
     assert site.state.jobs[standing.job].standing is None
 
 
-def test_a_new_maximum_delay_takes_a_new_planner(site: Driver) -> None:
+def test_a_new_maximum_delay_takes_no_new_planner(site: Driver) -> None:
     ledger, generation = site.state.ledger, site.state.ledger.generation
     for _ in range(2):
         site.do(commands.SetMaxDelay(60.0))
-    assert (ledger.cluster.max_delay_s, ledger.generation) == (60.0, generation + 1)
+    assert (ledger.cluster.max_delay_s, ledger.generation) == (60.0, generation)

@@ -111,6 +111,7 @@ def _knowledge(planner, unsettled, but_for_plans):
         "quotas": dict(planner.site_quotas),
         "calendar": planner.calendar.entries,
         "timing": planner.timing_on,
+        "delay": planner._promises.max_delay_s,
     }
     lender = planner.lender
     known["borrowers"] = {

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.api import NewServer
+from hocket.model.api import NewServer, StopSettings
 from hocket.model.planning import SiteView
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
@@ -35,8 +35,9 @@ class Site:
         node = next(node for node in self.nodes if node.alive)
         node.deliver(0.0, lambda replica: replica.proposals.propose(command, None))
 
-    def submit(self, key, accelerators):
-        self.write(commands.Submit("alice", key, JobSpec(("sleep", "1000"), accelerators)))
+    def submit(self, key, accelerators, **fields):
+        spec = JobSpec(("sleep", "1000"), accelerators, **fields)
+        self.write(commands.Submit("alice", key, spec))
 
     def hang_up(self, leader, on):
         for number in on:
@@ -91,10 +92,28 @@ def test_no_planner_is_briefed_for_an_added_rack(site, monkeypatch):
     assert site.state.jobs["1"].state == "running"
 
 
-@known_bug("every planner is briefed anew")
-def test_nor_for_a_new_maximum_delay(site):
-    planners = [node._planner._planner for node in site.nodes]
+def test_nor_for_a_new_maximum_delay(site, monkeypatch):
+    forbid_briefings(monkeypatch)
     site.write(commands.SetMaxDelay(60.0))
+    site.wait(2.0)
+    for node in site.nodes:
+        assert node._planner._planner.trainings._promises.max_delay_s == 60.0
+
+
+def test_nor_when_stops_are_switched(site, monkeypatch):
+    forbid_briefings(monkeypatch)
+    site.submit("stoppable", 8, stoppable=True, checkpoint="/shared/last")
+    for on in True, False, True:
+        site.write(commands.SetStops(StopSettings(on)))
+        site.wait(2.0)
+        for node in site.nodes:
+            assert node._planner._planner.trainings.running["1"].request.stoppable == on
+
+
+@known_bug("every planner is briefed anew")
+def test_nor_for_a_new_least_run(site):
+    planners = [node._planner._planner for node in site.nodes]
+    site.write(commands.SetStops(StopSettings(min_run_s=60.0)))
     site.wait(2.0)
     with the_bug():
         assert [node._planner._planner for node in site.nodes] == planners

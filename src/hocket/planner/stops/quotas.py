@@ -41,7 +41,7 @@ class QuotaStops:
         max_delay_s: float,
     ) -> None:
         self._slots, self._window, self._rooms, self._mover = slots, window, rooms, mover
-        self._held, self._running_of, self._max_delay_s = held, running_of, max_delay_s
+        self._held, self._running_of, self.max_delay_s = held, running_of, max_delay_s
         self.pools: list[QuotaStops] = [self]  # its owner adds any others
         self._tried: dict[str, _Try] = {}  # by tenant
         self._most_effort, self._has_stopped = 0, False  # in this call
@@ -143,7 +143,7 @@ class QuotaStops:
 
     def _is_overdue(self, request: Request) -> bool:
         could_be_first = not (self._slots.is_choosy(request) or self._slots.is_shut_out(request))
-        has_waited = self._window.now_s >= waiting_since_s(request) + self._max_delay_s
+        has_waited = self._window.now_s >= waiting_since_s(request) + self.max_delay_s
         return could_be_first and has_waited and request.accelerators == request.fewest
 
     def _outranked_by(self, request: Request) -> dict[Job, "QuotaStops"]:

@@ -62,6 +62,7 @@ class Feed:
         self._stoppable = defaultdict[_Recipe, dict[str, None]](dict)
         self._recipe_of: dict[str, _Recipe] = {}  # by each of those
         self._rejudged: dict[_Recipe, None] = {}
+        self._stops = state.ledger.stops  # and on whether stops are on
         self._decided: list[str] = []
         self.is_behind = True  # there may be something to take
 
@@ -86,7 +87,9 @@ class Feed:
 
         None marks work that gave no fact.
         """
-        alike = (self._stoppable.get(recipe, ()) for recipe in self._rejudged)
+        rejudged = self._rejudged if state.ledger.stops == self._stops else self._stoppable
+        self._stops = state.ledger.stops
+        alike = (self._stoppable.get(recipe, ()) for recipe in rejudged)
         doubted = dict.fromkeys(chain(self._decided, *alike))
         told = {name: state.jobs.get(name) for name in doubted} | self._jobs
         jobs = _with_present(told, state.jobs.get)
@@ -196,13 +199,14 @@ class _ToldSite:
         self._borrow_limits: dict[str, int] = {}
         self._calendar: tuple[tuple[Reservation, ...], float] = (), 0.0  # with the dates' origin
         self._counted: tuple[object, ...] = ()  # what the usage was told by, if fair share is on
-        self._timing = True
+        self._timing, self._max_delay_s = True, ledger.cluster.max_delay_s
 
     def take(self, state: State) -> SiteView:
         ledger, share = state.ledger, state.ledger.fair_share
         link_gbps, quotas = ledger.changed_gbps(), views.quotas(state)
         limits, told_limits = views.borrow_limits(state), self._borrow_limits
         calendar = ledger.calendar_by_every_clock, ledger.origin_s * bool(ledger.calendar)
+        delay_s = ledger.cluster.max_delay_s
         settings = share.half_life_s, share.max_wait_s
         counted = (share.counted_s, settings, dict(share.shares)) if share.on else ()
         view = SiteView(
@@ -217,7 +221,9 @@ class _ToldSite:
             calendar=None if calendar == self._calendar else views.calendar(ledger),
             usage=None if counted == self._counted else share.fact(),
             timing=None if ledger.timing == self._timing else ledger.timing,
+            max_delay_s=None if delay_s == self._max_delay_s else delay_s,
         )
+        self._max_delay_s = delay_s
         self._link_gbps, self._quotas, self._calendar = link_gbps, quotas, calendar
         self._counted, self._timing, self._borrow_limits = counted, ledger.timing, limits
         return view

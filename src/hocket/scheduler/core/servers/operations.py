@@ -247,9 +247,8 @@ def _set_for_tenant(
 
 def set_stops(state: State, command: commands.SetStops) -> Done:
     ledger, on, min_run_s = state.ledger, command.settings.on, command.settings.min_run_s
-    if on not in (None, ledger.stops):
-        ledger.stops = bool(on)
-        ledger.generation += 1
+    if on is not None:
+        ledger.stops = on
     if not ledger.stops:
         stop_proposals.call_off_the_planners(state)
     if min_run_s not in (None, ledger.cluster.min_run_s):
@@ -279,7 +278,6 @@ def set_max_delay(state: State, command: commands.SetMaxDelay) -> Done:
     ledger = state.ledger
     if command.max_delay_s != ledger.cluster.max_delay_s:
         ledger.cluster = replace(ledger.cluster, max_delay_s=command.max_delay_s)
-        ledger.generation += 1
     return Done(
         f"Packing may delay the first job in the queue by {words.duration(command.max_delay_s)}."
     )
