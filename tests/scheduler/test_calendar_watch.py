@@ -16,16 +16,16 @@ from tests.scheduler.simulation import relays
 from tests.scheduler.simulation.nodes import START_S
 from tests.scheduler.test_work_at_rest import Bare, Host
 
-SERVERS, BATCH, RATE = 16, 2, 2
+SERVERS, BATCH, RATE = 16, 1, 4
 BORROWERS, GRACE_S, BEGINS_S = 8 * SERVERS, 10.0, 150.0
 
 
-@pytest.mark.parametrize("leader_dies", [False, True])
-def test_all_are_told_in_time_though_the_usual_notice_is_too_short(monkeypatch, leader_dies):
+@pytest.mark.parametrize("trouble", ["none", "the leader dies", "the log is slow"])
+def test_all_are_told_in_time_though_the_usual_notice_is_too_short(monkeypatch, trouble):
     monkeypatch.setattr(approaches, "TASKS_A_BATCH", BATCH)
     monkeypatch.setattr(approaches, "TASKS_A_SECOND", RATE)
     monkeypatch.setattr(approaches, "TASKS_IN_THE_SLACK", 0)
-    monkeypatch.setattr(calendar_watch, "BATCH_EVERY_S", BATCH / RATE / 1.5)
+    monkeypatch.setattr(calendar_watch, "MAKE_WAY_EVERY_S", BATCH / RATE / 1.5)
     by_entry = {}
 
     def make_way(state, command):
@@ -51,13 +51,15 @@ def test_all_are_told_in_time_though_the_usual_notice_is_too_short(monkeypatch, 
         propose(15.0, commands.Reserve(entry))
         timeline.run_until(40.0)
         assert network.nodes[0].replica.state.count("running") == BORROWERS
-        timeline.run_until(80.0)
+        if trouble == "the log is slow":
+            network.delay_s = lambda: 0.25
+        timeline.run_until(90.0)
         (leader,) = (it for it in network.nodes if it.replica.leadership.leading)
         assert 0 < leader.replica.state.count("running") < BORROWERS
-        if leader_dies:
+        if trouble == "the leader dies":
             leader.crash()
         timeline.run_until(BEGINS_S - GRACE_S - 25.0)
         other = next(it for it in network.nodes if it is not leader)
         assert not other.replica.state.count("running")
-    assert max(map(len, by_entry.values())) <= BATCH
+    assert max(map(len, by_entry.values())) <= BATCH * calendar_watch.MOST_BATCHES
     assert sum(map(len, by_entry.values())) == BORROWERS

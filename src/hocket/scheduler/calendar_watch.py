@@ -1,7 +1,7 @@
 """A replica's duty to the calendar: jobs make way, and broken servers are replaced.
 
-No turn of it holds the thread for long. One batch of evictions is on its way at a time, so no entry
-of the log holds more, and a slow log is not flooded.
+No turn of it holds the thread for long. A busy leader appends few entries, so several batches of
+evictions are on their way at once, for each entry to have some.
 """
 
 import asyncio
@@ -14,12 +14,13 @@ from hocket.scheduler.core.calendar.choosing import Steps
 from hocket.scheduler.core.calendar.mending import Mender
 from hocket.scheduler.core.calendar.upkeep import LOOK_S
 from hocket.scheduler.core.servers.watchdog import SWEEP_S
+from hocket.scheduler.core.state.commands import MakeWay
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
-from hocket.scheduler.timeouts import REQUEST_S, now_s
+from hocket.scheduler.timeouts import MAKE_WAY_EVERY_S, REQUEST_S, now_s
 
-BATCH_EVERY_S = 0.15  # at most, which is about thrice the pace that is counted on
+MOST_BATCHES = 8  # on their way
 STEPS_A_TURN = 8  # of about 3 ms
 
 Answer = TypeVar("Answer")
@@ -48,6 +49,7 @@ class CalendarWatch:
         self._log_follower, self._proposals = log_follower, proposals
         self._leads, self._agreed_date_s = leads, agreed_date_s
         self._approaches, self._mender = Approaches(), Mender()
+        self._batches = 0  # on their way
 
     def changed(self, changes: Changes | None) -> None:
         self._approaches.changed(self._log_follower.state, changes)
@@ -64,10 +66,19 @@ class CalendarWatch:
                 approaches.look_again()
             rest_s = SWEEP_S * approaches.catch_up(state, date_s)
             if leads and approaches.is_time(date_s):
-                batch = approaches.take(state, date_s)
-                await asyncio.gather(*(self._proposals.propose(it, REQUEST_S) for it in batch))
-                rest_s = began_s + BATCH_EVERY_S - now_s() if batch else 0.0
+                if self._batches < MOST_BATCHES:
+                    self._propose(approaches.take(state, date_s))
+                rest_s = began_s + MAKE_WAY_EVERY_S - now_s()
             await asyncio.sleep(rest_s)
+
+    def _propose(self, batch: list[MakeWay]) -> None:
+        def settled(_: object) -> None:
+            self._batches -= 1
+            self._approaches.settled(batch)
+
+        self._batches += 1
+        results = [self._proposals.propose(command, REQUEST_S) for command in batch]
+        asyncio.gather(*results).add_done_callback(settled)
 
     async def mend(self) -> None:
         while True:

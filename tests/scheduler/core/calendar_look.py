@@ -21,7 +21,8 @@ class Look:
         while not self.approaches.catch_up(state, date_s):
             pass
         while self.approaches.is_time(date_s):
-            due += self.approaches.take(state, date_s)
+            due += (batch := self.approaches.take(state, date_s))
+            self.approaches.settled(batch)
         return due
 
 

@@ -145,18 +145,23 @@ class Approaches:
         return self._leaving.first()[0] < date_s or self._tasks_behind(date_s) > 0
 
     def take(self, state: State, date_s: float) -> list[MakeWay]:
-        """The next batch. `look_again` finds any job for which it has had no effect."""
+        """The next batch, of which `settled` is to be told."""
         batch, tasks, behind = list[MakeWay](), 0, self._tasks_behind(date_s)
         while tasks < TASKS_A_BATCH:
             due_s, name = self._leaving.first()
             if not name or (due_s >= date_s and tasks >= behind):
                 break
             tasks += self._leaving.discard(name)
-            self._watched[name] = None
             job, early_s = state.jobs.get(name), _early_s(due_s, date_s)
             if job and (is_too_late(state, job) or to_leave_for(state, job, date_s + early_s)):
                 batch.append(MakeWay(name, job.attempt, early_s))
+            else:
+                self._watched[name] = None
         return batch
+
+    def settled(self, batch: Iterable[MakeWay]) -> None:
+        """It has been applied, or lost. `look_again` finds any job that it has not moved."""
+        self._watched.update(dict.fromkeys(command.job for command in batch))
 
     def _tasks_behind(self, date_s: float) -> float:
         """How many must be told now, if the rest are to be told by their dates."""
