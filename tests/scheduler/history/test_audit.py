@@ -104,3 +104,11 @@ def test_it_is_bounded_and_says_so_while_the_history_takes_nothing(monkeypatch):
     gap, *latest = marks.changes
     assert len(marks.readings) == 3 and "missing" in gap.answer
     assert [it.request for it in latest] == ["PUT 27", "PUT 28", "PUT 29"]
+
+
+def test_two_tries_of_a_cancellation_that_are_under_way_at_once_leave_one_line():
+    driver = Driver()
+    cancel = commands.Cancel(driver.submit(HELD), "ada", None, (driver.submit(HELD),))
+    once = commands.Once("operator", b"call", cancel, "ada", "POST /v1/jobs/1,2/cancel")
+    driver.do(once, once)
+    assert len(driver.state.ledger.history.changes) == 1

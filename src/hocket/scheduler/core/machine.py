@@ -74,11 +74,12 @@ def _once(state: State, once: commands.Once) -> Result:
     owner = f"{once.role} {once.by}".rstrip()
     answers = state.ledger.answers.get(owner, {})
     result = HANDLERS[type(once.command)](state, once.command)
+    answer = result.message if isinstance(result, Done) else ""
     if once.request:
-        audit.add(state, once.by, once.request, result.message if isinstance(result, Done) else "")
-    if once.call and isinstance(result, Done):
+        audit.add(state, once.by, once.request, answer)
+    if once.call and (isinstance(result, Done) or once.request):
         state.ledger.answers[owner] = answers
-        answers[once.call] = result.message
+        answers[once.call] = answer
         _forget_an_answer(state.ledger.answers, once.role)
     return result
 
