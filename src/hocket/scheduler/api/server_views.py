@@ -1,6 +1,7 @@
 """One server as people see it."""
 
 from collections.abc import Iterable
+from itertools import takewhile
 
 from hocket.model import api, words
 from hocket.model.calendar import Reservation, numbers_in
@@ -39,8 +40,9 @@ def view(
 
 
 def begun(state: State) -> list[Reservation]:
-    ledger = state.ledger
-    return [it for it in ledger.calendar if it.start_s <= ledger.date_s]
+    """The calendar is in the order of the starts."""
+    now_s = state.ledger.date_s
+    return list(takewhile(lambda it: it.start_s <= now_s, state.ledger.calendar))
 
 
 def first_with(entries: Iterable[Reservation], number: int, pool: str) -> str:
