@@ -13,6 +13,7 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing, Start
 from hocket.model.pool import Pool
 from hocket.model.spec import Interactive, JobSpec
+from hocket.scheduler.core.attempts import transitions
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, WHOLE, Driver
@@ -330,3 +331,12 @@ def test_no_part_begins_again_until_a_cancelled_one_is_gone():
     assert site.state.jobs["2"].state == "starting" and site.state.jobs["2"].latest.standby
     site.report(0, "1", TOLD)
     assert not site.state.jobs["2"].latest.standby
+
+
+def test_a_part_that_is_already_stopping_gets_a_new_ticket_when_its_set_fails():
+    site = running(ONE, ONE)
+    transitions.stop(site.state, site.state.jobs["2"], "eviction", "its server is needed")
+    before = desired(site.state, 1).launches[0].ticket
+    site.report(0, "1", CRASH)
+    assert site.state.jobs["2"].set_end == "fail"
+    assert desired(site.state, 1).launches[0].ticket != before and 1 in site.state.changes.servers

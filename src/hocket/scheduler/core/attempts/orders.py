@@ -27,6 +27,7 @@ class Orders(NamedTuple):
     all_held: bool
     has_lost_peers: bool
     stop_orders: int  # how many its ticket has
+    set_end: str | None  # as in its ticket
 
 
 def orders_of(job: Job) -> Orders:
@@ -44,6 +45,7 @@ def orders_of(job: Job) -> Orders:
         all_held=bool(rows.held) and not awaits_a_hold,
         has_lost_peers=bool(attempt.lost_peers),
         stop_orders=len(attempt.orders),
+        set_end=job.set_end,
     )
 
 

@@ -159,9 +159,8 @@ def _end(state: State, own: list[Job], end: End, reason: str) -> None:
                 state, job.with_backoff(cancelled_with_its_set=end == "cancel"), reason
             )
         else:
-            transitions.stop(
-                state, state.put_job(job.with_backoff(set_end=end)), "eviction", reason
-            )
+            job = orders.put_job(state, job.with_backoff(set_end=end))
+            transitions.stop(state, job, "eviction", reason)
 
 
 def _keep_together(state: State, own: list[Job]) -> None:
