@@ -61,9 +61,10 @@ def test_a_node_that_was_lent_no_gpu_does_not_ask_the_driver(monkeypatch):
 def test_hidden_processes_do_not_show_that_the_fabric_manager_is_gone(tmp_path, monkeypatch):
     (tmp_path / "driver/nvidia-nvswitch/devices/0").mkdir(parents=True)
     monkeypatch.setattr(nvidia, "PROC", tmp_path)
-    assert nvidia._lacks_fabric_manager()
-    monkeypatch.setattr(nvidia, "_INIT", tmp_path / "1")
     assert not nvidia._lacks_fabric_manager()
+    (tmp_path / "2").mkdir()
+    (tmp_path / "2/comm").write_text("kthreadd\n")
+    assert nvidia._lacks_fabric_manager()
 
 
 @pytest.mark.usefixtures("four_gpus")

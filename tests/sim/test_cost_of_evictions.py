@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from hocket.cli.main import run as hocket
 from hocket.sim import comparison
-from tests.known_bugs import known_bug, the_bug
 
 CLUSTER = """[cluster]
 racks = 1
@@ -20,7 +19,6 @@ ROWS = ["submit_s,accelerators,run_s,tenant,qos", "0,8,4000,speech,scavenger"]
 ROWS += [f"{600 * n},16,100,vision,normal" for n in range(1, 8)]
 
 
-@known_bug("it counts only repeated loops, and not the time to save and load")
 def test_it_agrees_with_a_simulation(tmp_path, monkeypatch, capsys):
     def says(line):
         assert hocket(line.split()) == 0
@@ -37,5 +35,4 @@ def test_it_agrees_with_a_simulation(tmp_path, monkeypatch, capsys):
     lost = 100 * (losses["evictions"] + losses["evicted_work"])
     said = float(re.search(r"([\d.]+)% to evictions", says("compare ours --seeds=1"))[1])
     assert lost > 4
-    with the_bug():
-        assert abs(lost - said) < 2
+    assert abs(lost - said) < 2

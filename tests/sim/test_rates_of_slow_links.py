@@ -4,7 +4,6 @@ import json
 import re
 
 from hocket.cli.main import run as hocket
-from tests.known_bugs import known_bug, the_bug
 
 CLUSTER = """[cluster]
 racks = 3
@@ -16,7 +15,6 @@ link_gbps = 0.128
 """
 
 
-@known_bug("each rate is rounded to a whole number")
 def test_jobs_on_a_labs_links_still_send_something(tmp_path, monkeypatch, capsys):
     monkeypatch.chdir(tmp_path)
     rows = "".join(f"{60 * n},24,600,r{n}\n" for n in range(10))
@@ -28,5 +26,4 @@ def test_jobs_on_a_labs_links_still_send_something(tmp_path, monkeypatch, capsys
     lines = (tmp_path / "ours/jobs.jsonl").read_text().splitlines()
     rates = [json.loads(line)["gbps"] for line in lines]
     assert len(rates) == 10
-    with the_bug():
-        assert 0.9 * least <= min(rates) <= max(rates) <= 1.1 * most
+    assert 0.9 * least <= min(rates) <= max(rates) <= 1.1 * most

@@ -168,6 +168,17 @@ def test_only_full_reaches_a_task_s_workers(client, listener):
     assert heard("USR1") == {"task": 1}
 
 
+@pytest.mark.parametrize("is_notice", [True, False])
+def test_an_srun_in_the_scripts_place_passes_on_its_sigterm(client, listener, is_notice):
+    Path("listener.py").write_text(LISTENER.replace("SIGXCPU", "SIGTERM"))
+    notice = "--time=1 --signal=B:TERM@50" * is_notice
+    job = submit(f"\n#SBATCH --gpus=1 {notice}\nexec srun python listener.py task")
+    if not is_notice:
+        eventually(lambda: heard("ready"))
+        printed(f"scancel --batch -s TERM {job}")
+    eventually(lambda: heard("TERM") == {"task": 1} and client.status(job).state == "running")
+
+
 def test_an_onlooker_that_is_told_to_end_is_not_judged(client, commands):
     job = submit("\n#SBATCH --gpus=1\ntouch began; until [ -e go ]; do sleep 0.1; done")
     eventually(Path("began").exists)

@@ -142,10 +142,12 @@ def _sentences(comparison: Comparison) -> Iterator[str]:
     ours_s, rival_s = ours.median.wait.mean_s, rival.median.wait.mean_s
     yield f"Jobs wait {_time(ours_s)} on average, against {_time(rival_s)}."
     if (loans := ours.median.loans) and (theirs := rival.median.loans):
+        losses = ours.median.losses, rival.median.losses
+        our_loss, their_loss = (it.evictions + it.evicted_work for it in losses)
         yield (
             f"Borrowers turn {loans.borrowed:.1%} of the cluster's time into training and lose"
-            f" {ours.median.losses.evicted_work:.1%} to evictions, against {theirs.borrowed:.1%}"
-            f" and {rival.median.losses.evicted_work:.1%}."
+            f" {our_loss:.1%} to evictions, against {theirs.borrowed:.1%}"
+            f" and {their_loss:.1%}."
         )
     if logged := comparison.logged_wait:
         yield f"In your log they waited {_time(logged.mean_s)}."

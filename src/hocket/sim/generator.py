@@ -129,7 +129,7 @@ class _Users:
         return Declared(
             iteration_ms=round(truth.iteration_ms * self._random.lognormvariate(0, 0.3), 1),
             comm_fraction=round(truth.comm_fraction * self._random.uniform(0.5, 1.5), 2),
-            gbps=round(truth.gbps * self._random.uniform(0.6, 1.3)),
+            gbps=habits.rounded_gbps(truth.gbps * self._random.uniform(0.6, 1.3)),
         )
 
     def _restless(self, job: JobSpec) -> JobSpec:

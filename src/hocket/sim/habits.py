@@ -38,7 +38,7 @@ class Traffic(NamedTuple):
         return cls(
             iteration_ms=math.exp(random.uniform(*map(math.log, LOOP_MS))),
             comm_fraction=round(random.uniform(*COMM_FRACTION), 2),
-            gbps=round(random.uniform(*gbps)),
+            gbps=rounded_gbps(random.uniform(*gbps)),
         )
 
 
@@ -97,3 +97,8 @@ def _recipe(job: JobSpec, random: Random) -> str:
     one_off = random.random() < ONE_OFF_SHARE
     source = job.name if one_off else f"{job.comm_fraction} {job.gbps} {job.pattern}"
     return f"{zlib.crc32(source.encode()):08x}"
+
+
+def rounded_gbps(gbps: float) -> float:
+    """A lab's links are so slow that whole numbers would leave no traffic."""
+    return round(gbps) if gbps >= 10 else float(f"{gbps:.3g}")

@@ -97,9 +97,16 @@ def test_a_missing_gpu_or_a_failing_driver_fails(check, output, code, words):
     assert code == 1 and words in said
 
 
+def give_switches(proc):
+    """On a host whose processes are all visible."""
+    (proc / "driver/nvidia-nvswitch/devices/0000:c4:00.0").mkdir(parents=True)
+    (proc / "2").mkdir()
+    (proc / "2/comm").write_text("kthreadd\n")
+
+
 def test_nvswitches_need_their_manager_even_if_no_gpu_says_so(check, tmp_path):
     of_a100s = report([0, 1]).replace("Completed", "N/A").replace("Success", "N/A")
-    (tmp_path / "proc/driver/nvidia-nvswitch/devices/0000:c4:00.0").mkdir(parents=True)
+    give_switches(tmp_path / "proc")
     assert check(of_a100s) == (1, "it has NVSwitches, and nvidia-fabricmanager is not running")
     (tmp_path / "proc/7").mkdir()
     (tmp_path / "proc/7/comm").write_text("nv-fabricmanage\n")
@@ -108,5 +115,5 @@ def test_nvswitches_need_their_manager_even_if_no_gpu_says_so(check, tmp_path):
 
 def test_gpus_that_once_joined_the_fabric_still_need_its_manager(check, tmp_path):
     assert check(report([0, 1]))[0] == 0  # a tray has no switches of its own
-    (tmp_path / "proc/driver/nvidia-nvswitch/devices/0000:c4:00.0").mkdir(parents=True)
+    give_switches(tmp_path / "proc")
     assert "nvidia-fabricmanager is not running" in check(report([0, 1]))[1]

@@ -7,14 +7,12 @@ from hocket.model.pool import PoolView
 from hocket.model.spec import to_spec
 from hocket.scheduler.core.state import commands
 from hocket.slurm.batch import job_fields
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.slurm.test_borrowing import COUNTS
 
 NEW_IN_0_5 = {"SLURM_JOB_EXCLUSIVE", "SLURM_JOB_OVERSUBSCRIBE"}
 
 
-@known_bug("the variables that a client derives are compared too")
 def test_a_script_that_0_4_submitted_is_the_same_job_under_its_key():
     pool = PoolView("gpu", 8, 400.0, **dict.fromkeys(COUNTS, 0))
     spec = to_spec(job_fields("#!/bin/sh\n", ["job.sh"], {"gpus-per-node": "8"}, [pool]))
@@ -23,5 +21,4 @@ def test_a_script_that_0_4_submitted_is_the_same_job_under_its_key():
     job = site.submit(of_0_4, "nightly")
     assert site.submit(of_0_4, "nightly") == job
     answer = site.do(commands.Submit("alice", "nightly", spec))
-    with the_bug():
-        assert isinstance(answer, Acknowledgement) and answer.job == job
+    assert isinstance(answer, Acknowledgement) and answer.job == job

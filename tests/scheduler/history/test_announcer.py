@@ -213,7 +213,8 @@ def test_no_job_is_skipped_if_an_earlier_note_of_the_same_round_prevails(monkeyp
 
 def test_a_part_is_told_with_its_set(site):
     alice = site.client("alice")
-    alice.cancel(job := alice.submit_set([JobSpec(("x",), 1, **HELD)] * 2).job)
+    first = JobSpec(("x",), 1, **HELD)
+    alice.cancel(job := alice.submit_set([first, replace(first, hold=False)]).job)
     eventually(lambda: len(jobs_heard(site)) == 2)
     record = next(it for it in heard(site) if it["job"] == job)
     assert {it["job"] for it in record["parts"]} == jobs_heard(site)

@@ -19,7 +19,6 @@ from hocket.site.programs import run_program
 PROGRAM = "nvidia-smi"
 MOST_REPORT_BYTES = 16 << 20  # eight GPUs take a quarter of a MiB
 PROC = Path("/proc")
-_INIT = Path("/proc/1")  # where `hidepid` hides that, it hides all of root's processes
 
 _REPORT = re.compile(r"<nvidia_smi_log>.*</nvidia_smi_log>", re.DOTALL)
 _PROCESSES = re.compile(r"<processes>.*?</processes>", re.DOTALL)  # jobs choose these names
@@ -100,13 +99,20 @@ def wrong_count(found: int, expected: int) -> str:
 
 def _lacks_fabric_manager() -> bool:
     """No GPU shows that: older ones have no fabric state, and an H100's stays as it was."""
-    if not any(PROC.glob("driver/nvidia-nvswitch/devices/*")) or not _INIT.exists():
+    if not any(PROC.glob("driver/nvidia-nvswitch/devices/*")) or not _sees_all_processes():
         return False
     for process in PROC.glob("[0-9]*"):
         with suppress(OSError):
             if (process / "comm").read_bytes().startswith(b"nv-fabricmanage"):
                 return False
     return True
+
+
+def _sees_all_processes() -> bool:
+    """A PID namespace and `hidepid` hide the kernel's threads, with the host's other processes."""
+    with suppress(OSError):
+        return (PROC / "2/comm").read_bytes() == b"kthreadd\n"
+    return False
 
 
 def _fields(element: Element, prefix: str = "") -> Iterator[tuple[str, str]]:

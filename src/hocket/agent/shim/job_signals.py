@@ -59,7 +59,7 @@ class JobSignals:
                 (step.signal if to == "all" else step.signal_tasks)(number)
         if is_for_the_command:
             for process in self._of_the_command(with_children=to != "script"):
-                process.send(number)
+                process.send(number, is_queued=to == "script")  # which an srun passes on
         return answer
 
     def _of_the_command(self, with_children: bool) -> list[Process]:

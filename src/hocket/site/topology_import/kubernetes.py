@@ -49,14 +49,17 @@ class _Node(Struct):
 
     @property
     def accelerators(self) -> int:
-        """Where GPUs are shared, by time or by MPS, the capacity counts their shares."""
+        """Where GPUs are shared, by time or by MPS, the capacity counts their shares.
+
+        Where DRA hands them out, it has none.
+        """
         shares, real = (
             self.metadata.labels.get(f"nvidia.com/gpu.{it}", "") for it in ("replicas", "count")
         )
-        if shares.isdecimal() and int(shares) > 1 and real.isdecimal():
-            return int(real)
         counts = (self.status.capacity.get(kind, "") for kind in _ACCELERATORS)
-        return sum(int(each) for each in counts if each.isdecimal())
+        listed = [int(each) for each in counts if each.isdecimal()]
+        is_shared = shares.isdecimal() and int(shares) > 1
+        return int(real) if real.isdecimal() and (is_shared or not listed) else sum(listed)
 
 
 class _Nodes(Struct):

@@ -241,8 +241,11 @@ def _duplicate_of_a_ticket(job: Job, spec: JobSpec) -> Acknowledgement:
 
 
 def _without_guesses(spec: JobSpec) -> JobSpec:
-    """A client takes these from its environment and from files, which may differ between tries."""
-    guessed = {READ_VARIABLE, MEETS_VARIABLE}
+    """A client takes these from its environment and from files, which may differ between tries.
+
+    The last two only repeat its options, and a job that release 0.4 stored lacks them.
+    """
+    guessed = {READ_VARIABLE, MEETS_VARIABLE, "SLURM_JOB_EXCLUSIVE", "SLURM_JOB_OVERSUBSCRIBE"}
     env = {name: spec.env[name] for name in spec.env.keys() - guessed}
     return replace(spec, env=env, flow_factor=0, sorted_ranks=False)
 
