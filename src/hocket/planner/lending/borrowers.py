@@ -42,6 +42,7 @@ class Borrowers:
         self._spare_rows: list[int] = []
         self._claimed: dict[str, list[Job]] = {}  # by owner
         self.held: Counter[str] = Counter()  # accelerators, by tenant
+        self._costs_s, self._costed_s = np.zeros(1), math.nan  # see `costs_s`
         self.grow()
 
     def grow(self) -> None:
@@ -56,6 +57,7 @@ class Borrowers:
         self.running[request.name], self._row_of[request.name], self._job_in[row] = job, row, job
         size = request.accelerators / self._slots.width
         self.rows[row] = size, len(at.servers), request.grace_s, 0.0, job.started_s, 1.0, False, 0
+        self._costed_s = math.nan
         self._hold(job, row, +1)
 
     def remove(self, job: Job) -> None:
@@ -82,6 +84,7 @@ class Borrowers:
         self.held[job.request.tenant] += sign * job.request.accelerators
 
     def note(self, name: str, **columns: float) -> None:
+        self._costed_s = math.nan
         for column, value in columns.items():
             self.rows[column][self._row_of[name]] = value
 
@@ -90,7 +93,10 @@ class Borrowers:
         if not self.running or not (evicted := self.jobs_in(self.rows_at(placement))):
             return 0.0
         self._claimed[owner] = evicted
-        self.rows["claims"][[self._row_of[job.request.name] for job in evicted]] += 1
+        rows = [self._row_of[job.request.name] for job in evicted]
+        self.rows["claims"][rows] += 1
+        if not math.isnan(self._costed_s):
+            self._costs_s[rows] = 0.0
         return max(job.request.grace_s for job in evicted)
 
     def unclaim(self, owner: str) -> None:
@@ -98,13 +104,14 @@ class Borrowers:
         for job in self._claimed.pop(owner, ()):
             if self.running.get(job.request.name) is job:
                 self.rows["claims"][self._row_of[job.request.name]] -= 1
+                self._costed_s = math.nan
 
     def is_leaving(self, name: str) -> bool:
         row = self.rows[self._row_of[name]]
         return bool(row["is_leaving"] or row["claims"])
 
     def rows_at(self, placement: Placement) -> Ints:
-        return _distinct(self.holder[np.ix_(placement.servers, placement.slots)])
+        return _distinct(self.holder.take(placement.servers, 0).take(placement.slots, 1))
 
     def rows_on(self, servers: Sequence[int] | Ints) -> Ints:
         return _distinct(self.holder[np.asarray(servers, np.int64)])
@@ -113,12 +120,17 @@ class Borrowers:
         return [self._job_in[row] for row in rows]
 
     def costs_s(self, now_s: float) -> Floats:
-        """By row, in server-seconds: its time to leave and to load again, and its lost work."""
-        rows = self.rows
-        unsaved_s = (now_s - rows["saved_s"]).clip(0)
-        lost_s = rows["risk"] * unsaved_s + rows["leave_s"] + rows["load_s"]
-        stays = ~rows["is_leaving"] & (rows["claims"] == 0)
-        return np.asarray(rows["size"] * lost_s * stays)
+        """By row, in server-seconds: its time to leave and to load again, and its lost work.
+
+        They are kept from one owner's start to the next, so nothing may write to them.
+        """
+        if self._costed_s != now_s:
+            rows = self.rows
+            unsaved_s = np.maximum(now_s - rows["saved_s"], 0.0)
+            lost_s = rows["risk"] * unsaved_s + rows["leave_s"] + rows["load_s"]
+            stays = ~rows["is_leaving"] & (rows["claims"] == 0)
+            self._costs_s, self._costed_s = rows["size"] * lost_s * stays, now_s
+        return self._costs_s
 
     def vacant(self) -> Flags:
         """By server: nobody holds any of it."""
@@ -144,4 +156,6 @@ class Borrowers:
 
 
 def _distinct(rows: Ints) -> Ints:
-    return np.unique(rows[rows != NOBODY])
+    if rows.size > FEW**2:
+        return np.unique(rows[rows != NOBODY])
+    return np.array(sorted({*rows.ravel().tolist()} - {NOBODY}), np.int64)

@@ -9,7 +9,7 @@ from operator import itemgetter
 
 from hocket.model.job import Request
 from hocket.planner.queueing.kinds import Marks
-from hocket.planner.queueing.queue import EVERYBODY, Line, Queue
+from hocket.planner.queueing.queue import Line, Queue, UsersLine
 
 DEPTH = 30  # borrowers of each line that are considered
 
@@ -19,14 +19,6 @@ _Ranked = tuple[Rank, object, Request]  # with its place in the queue
 
 class BorrowersQueue(Queue):
     """Borrowers that are barred in different ways have different lines, so that none is hidden."""
-
-    def line_with(self, request: Request) -> Line:
-        return self._jobs[request.name].line.key
-
-    def in_line(self, line: Line, place: int) -> Request | None:
-        """The job that has so many before it."""
-        own = self._lines.get(EVERYBODY, {}).get(line)
-        return self._read(own.in_order()[place][-1]) if own and place < len(own.places) else None
 
     def _with(self, marks: Marks, request: Request) -> Request:
         return request
@@ -49,7 +41,7 @@ class Foremost:
         self._queue, self._rank, self._held = queue, rank, held
         self._ranked: list[_Ranked] = []  # in order
         self._ranged: list[Request] = []  # whose rank depends on the room that is left
-        self._line_of: dict[str, Line] = {}
+        self._line_of: dict[str, UsersLine] = {}
         self._out: set[str] = set()  # that have yet to be taken from those lists
         for request in queue.front(DEPTH):
             self._add(request)

@@ -37,7 +37,7 @@ class Sparer:
     ) -> None:
         self._slots, self._borrowers = slots, borrowers
         self._network, self._placer = network, placer
-        self._site = Site(slots, borrowers, network, placer)
+        self.site = Site(slots, borrowers, network, placer)
 
     def __bool__(self) -> bool:
         return bool(self._borrowers.running)
@@ -99,9 +99,9 @@ class Sparer:
             is_open[[it for rack in over.tolist() for it in offered[rack][most[rack] :]]] = False
         if accelerators < self._slots.width:
             return self._on_a_new_server(shape, accelerators, is_open, costs_s)
-        if (best := Search(self._site, shape, is_open, costs_s).best()) is None:
+        if (best := Search(self.site, shape, is_open, costs_s).best()) is None:
             return None
-        with self._network.without(self._site.names(best.evicted)):
+        with self._network.without(self.site.names(best.evicted)):
             candidate = self._placer.best(shape, best.drafts, best.offered)
             return self._placer.sortable(shape, candidate, best.offered.counts, best.offered)
 
@@ -111,7 +111,7 @@ class Sparer:
         order, costs_s = np.zeros(len(self._slots.rack_of)), self._borrowers.costs_s(now_s)
         is_open = np.zeros(len(order), np.bool_)
         is_open[servers], order[servers] = True, np.arange(len(servers)) / len(servers)
-        if (best := Search(self._site, shape, is_open, costs_s, order).best()) is None:
+        if (best := Search(self.site, shape, is_open, costs_s, order).best()) is None:
             return None
         return Spared(best.drafts[0], tuple(best.drafts[0].servers(best.offered)), best.cost_s)
 
@@ -122,7 +122,7 @@ class Sparer:
         if (is_free := is_open & (borrowers.vacant_slots() >= accelerators)).any():
             is_part_used = is_free & (borrowers.lent > 0)
             offered = ByRack(self._slots, is_part_used if is_part_used.any() else is_free)
-            return self._placer.within_a_rack(shape.job, self._site.holes(offered), offered)
+            return self._placer.within_a_rack(shape.job, self.site.holes(offered), offered)
         servers = np.flatnonzero(is_open)
         server = self._cheapest_of(
             iter(servers[prices_s[servers].argsort()].tolist()), accelerators, costs_s

@@ -25,6 +25,7 @@ Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arri
 Line = tuple[int, int, object]  # a priority, a size, and whatever else sets its jobs apart
 User = tuple[str, str]  # a tenant, and a user's name
 EVERYBODY: User = "", ""
+UsersLine = tuple[User, Line]
 
 
 def user_of(request: Request) -> User:
@@ -108,6 +109,15 @@ class Queue:
 
     def place(self, request: Request) -> Place:
         return self._jobs[request.name].place
+
+    def line_with(self, request: Request) -> UsersLine:
+        line = self._jobs[request.name].line
+        return line.user, line.key
+
+    def in_line(self, line: UsersLine, place: int) -> Request | None:
+        """The job that has so many before it."""
+        own = self._lines.get(line[0], {}).get(line[1])
+        return self._read(own.in_order()[place][-1]) if own and place < len(own.places) else None
 
     def front(self, depth: int, most: int = LONGEST_FRONT, user: User = EVERYBODY) -> list[Request]:
         """It is the very same list until the user's lines change."""
