@@ -15,6 +15,7 @@ from hocket.store.client import Item
 from hocket.store.layout import Damaged, Manifest, open_chunk
 
 REST_S = 0.001  # between two steps in spare time
+IDLE_S = 0.0002  # of processor time in that rest, however long a busy machine makes it
 CHUNKS_A_STEP = 3  # each takes about 3 ms
 
 
@@ -61,6 +62,6 @@ class Loading:
 
 
 async def _others_work() -> bool:
-    began_s, used_s = time.monotonic(), time.process_time()
+    used_s = time.process_time()
     await asyncio.sleep(REST_S)
-    return time.process_time() - used_s > (time.monotonic() - began_s) / 2
+    return time.process_time() - used_s > IDLE_S
