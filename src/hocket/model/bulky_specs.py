@@ -5,7 +5,9 @@ ahead in a frame of its own, once for all the elements of an array, and launches
 Both ends forget it when no launch of a `Desired` has that number, and when the connection closes.
 """
 
+import zlib
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -20,6 +22,25 @@ MOST_INLINE_BYTES = 4096
 _STAND_IN = JobSpec(("false",))
 
 _Sent = dict[str, list[BulkySpec]]  # by job, or by array
+
+
+class Packed(NamedTuple):
+    spec: JobSpec
+    submission: bytes
+    data: bytes  # both
+    checksum: int
+
+
+_latest: Packed | None = None
+
+
+def packed(spec: JobSpec, submission: bytes) -> Packed:
+    """A wide job's servers are told one after another, and share the very same spec."""
+    global _latest
+    if not (_latest and _latest.spec is spec and _latest.submission == submission):
+        data = msgpack.encode((spec, submission))
+        _latest = Packed(spec, submission, data, zlib.crc32(data))
+    return _latest
 
 
 class BulkySpecSender:
@@ -43,7 +64,7 @@ class BulkySpecSender:
         known = *self._sent.get(name, ()), *earlier.get(name, ())
         parts = launch.spec, launch.submission
         if not (bulky := next((it for it in known if (it.spec, it.submission) == parts), None)):
-            if len(msgpack.encode(parts)) <= MOST_INLINE_BYTES:
+            if len(packed(*parts).data) <= MOST_INLINE_BYTES:
                 return launch
             self._count += 1
             bulky = BulkySpec(self._count, *parts)

@@ -99,6 +99,20 @@ async def test_lists_are_packed_once_for_each_of_many_wide_jobs_whose_servers_al
 
 
 @in_a_loop
+async def test_a_wide_jobs_bulky_spec_is_not_encoded_for_each_server():
+    async def encodings(servers):
+        site = await Site(servers).boot()
+        job = site.submit(JobSpec(("train",), 8 * servers, env={"LONG": "x" * 5000}))
+        with patch.object(zlib, "crc32", wraps=zlib.crc32) as checksum:
+            site.do(site.decision([job], servers))
+            await site.settle()
+        assert site.hosts[-1].agent.launches[0].spec.env == {"LONG": "x" * 5000}
+        return checksum.call_count
+
+    assert await encodings(320) == await encodings(32)
+
+
+@in_a_loop
 async def test_a_turn_makes_only_so_many_launches_however_many_each_server_has():
     site = await Site(256).boot()
     for slot in WHOLE:

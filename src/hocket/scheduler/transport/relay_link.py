@@ -1,10 +1,8 @@
 """The replica's end of a relay's connection, and of each agent's that the relay holds."""
 
 import logging
-import zlib
 
-from msgspec import msgpack
-
+from hocket.model import bulky_specs
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
 from hocket.model.messages import AGENT_SILENT_S, BulkySpec, PartList, PeerList, RelayPass, ToAgent
@@ -127,8 +125,8 @@ class RelayLink(Batching[list[Up], Down]):
         if isinstance(message, PeerList | PartList):
             self.put(items.ToldList(stream, self._lists.shortened(message)))
         elif isinstance(message, BulkySpec):
-            packed = msgpack.encode((message.spec, message.submission))
-            told = items.ToldSpec(stream, message.number, zlib.crc32(packed), packed)
+            packed = bulky_specs.packed(message.spec, message.submission)
+            told = items.ToldSpec(stream, message.number, packed.checksum, packed.data)
             self.put(told := self._lists.shortened(told))
             if len(told.packed) > _MOST_BATCHED_BYTES:
                 self.flush()
