@@ -14,6 +14,7 @@ from hocket.scheduler.core.calendar import approaches, upkeep
 from hocket.scheduler.core.state import commands
 from tests.scheduler.simulation import relays
 from tests.scheduler.simulation.nodes import START_S
+from tests.scheduler.simulation.store import StoreClient
 from tests.scheduler.test_work_at_rest import Bare, Host
 
 SERVERS, BATCH, RATE = 16, 1, 4
@@ -52,7 +53,7 @@ def test_all_are_told_in_time_though_the_usual_notice_is_too_short(monkeypatch, 
         timeline.run_until(40.0)
         assert network.nodes[0].replica.state.count("running") == BORROWERS
         if trouble == "the log is slow":
-            network.delay_s = lambda: 0.25
+            monkeypatch.setattr(StoreClient, "_delay_s", lambda _: 0.25)
         timeline.run_until(90.0)
         (leader,) = (it for it in network.nodes if it.replica.leadership.leading)
         assert 0 < leader.replica.state.count("running") < BORROWERS

@@ -10,7 +10,7 @@ all be told in time. See journal/calendar-at-peak.md.
 
 import math
 from bisect import bisect_left, insort
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Iterable
 
 from hocket.model.job import LEAVING_SLACK_S
@@ -67,7 +67,8 @@ class Approaches:
 
     def _forget(self) -> None:
         self._made_for: object = None
-        self._stale = OrderedDict[str, None]()  # to be judged, the first first
+        self._unswept = deque[str]()  # of all placed jobs, after the calendar has changed
+        self._stale = OrderedDict[str, None]()  # that have changed, the first first
         self._later = _Timetable()  # by the date at which they are judged again
         self._leaving = _Timetable()  # by the date at which they are due
         self._watched: dict[str, None] = {}  # whose fate may change though their records do not
@@ -86,18 +87,24 @@ class Approaches:
         self._stale.update(dict.fromkeys(names))
 
     def catch_up(self, state: State, date_s: float) -> bool:
-        """Judges a slice of the jobs that have changed. Returns whether none is left."""
+        """Judges a slice of the jobs that await that. Returns whether none is left.
+
+        A sweep is finished before the next begins, so frequent changes starve no job.
+        """
         if not (entries := state.ledger.calendar):
             self._forget()
             return True
         terms = entries, [state.ledger.date_s < each.end_s for each in entries]
-        if terms != self._made_for:
-            self._made_for = terms
-            for name in PLACED:
-                self._outdate(state.by_state[name])
         glances = 0
         while glances < GLANCES_A_SLICE:
-            if self._stale:
+            if self._unswept:
+                job_id = self._unswept.popleft()
+            elif terms != self._made_for:
+                self._made_for = terms
+                for name in PLACED:
+                    self._unswept.extend(state.by_state[name])
+                continue
+            elif self._stale:
                 job_id = self._stale.popitem(last=False)[0]
             elif (first := self._later.first())[0] < date_s:
                 job_id = first[1]
