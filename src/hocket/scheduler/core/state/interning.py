@@ -3,10 +3,11 @@
 The thousands of jobs of a parameter sweep repeat nearly all their arguments and variables.
 """
 
+from copy import copy
 from functools import lru_cache
 
 from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from hocket.model.job import Profile
 from hocket.model.spec import JobSpec
@@ -31,16 +32,22 @@ def interned(job: Job) -> Job:
 
 
 def _interned_spec(spec: JobSpec) -> JobSpec:
-    return replace(
-        spec,
-        command=tuple([_first_word(it) if len(it) <= LONGEST_WORD else it for it in spec.command]),
-        env={name: _shared(value) for name, value in spec.env.items()},
-        login_env=spec.login_env and {n: _shared(value) for n, value in spec.login_env.items()},
-        workdir=spec.workdir and _shared(spec.workdir),
-        tenant=_first_word(spec.tenant),
-        declared=spec.declared and _same_profile(_encode(spec.declared)),
-        pool=spec.pool and _shared(spec.pool),
-    )
+    """`replace` would check the spec again, which takes as long as all the rest."""
+    own = copy(spec)
+    words = [_first_word(it) if len(it) <= LONGEST_WORD else it for it in spec.command]
+    force_setattr(own, "command", tuple(words))
+    force_setattr(own, "tenant", _first_word(spec.tenant))
+    if spec.env:
+        force_setattr(own, "env", {name: _shared(it) for name, it in spec.env.items()})
+    if spec.login_env:
+        force_setattr(own, "login_env", {name: _shared(it) for name, it in spec.login_env.items()})
+    if spec.workdir:
+        force_setattr(own, "workdir", _shared(spec.workdir))
+    if spec.declared:
+        force_setattr(own, "declared", _same_profile(_encode(spec.declared)))
+    if spec.pool:
+        force_setattr(own, "pool", _shared(spec.pool))
+    return own
 
 
 def _shared(word: str) -> str:

@@ -4,7 +4,7 @@ Most of a long queue is not looked at for hours. Code that does look at a job re
 times in a row, so the latest few are also kept as objects.
 """
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 from msgspec.structs import astuple
 
 from hocket.model.spec import JobSpec
@@ -16,6 +16,18 @@ LARGEST_JOB_BYTES = 4_000  # larger ones would take long to unpack, and gain mor
 STORED_SPEC = twin_of(JobSpec)
 _ENCODER, _DECODER = msgpack.Encoder(), msgpack.Decoder(STORED_SPEC)
 _unpacked: dict[bytes, JobSpec] = {}
+
+
+class _Pool(Struct, gc=False):
+    pool: str | None = None
+
+
+_decode_pool = msgpack.Decoder(_Pool).decode
+
+
+def pool_in(stored: JobSpec | bytes) -> str | None:
+    """The one that it names, at a tenth of the cost of unpacking."""
+    return (_decode_pool(stored) if isinstance(stored, bytes) else stored).pool
 
 
 def pack(spec: JobSpec) -> bytes:

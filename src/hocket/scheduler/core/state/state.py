@@ -24,7 +24,7 @@ from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.lines import Meter
 from hocket.scheduler.core.state.links import BadCables
 from hocket.scheduler.core.state.logins import Logins
-from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
+from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack, pool_in
 from hocket.scheduler.core.state.scripts import Scripts, name_in
 from hocket.scheduler.core.state.server import Server, Task
 
@@ -397,9 +397,9 @@ class State:
         if old and old.state != job.state:
             del self.by_state[old.state][job.id]
         if old and old.state == "queued":
-            self.queued_for[old.spec.pool] -= 1
+            self.queued_for[pool_in(old.stored_spec)] -= 1
         if job.state == "queued":
-            self.queued_for[job.spec.pool] += 1
+            self.queued_for[pool_in(job.stored_spec)] += 1
         if old and old.state == "starting":
             self.starting_tasks -= old.latest.width
         if job.state == "starting":
@@ -471,9 +471,10 @@ class State:
 
 def _stored(job: Job) -> Job:
     """The job with its spec packed unless it is placed. An array's elements share theirs."""
-    if job.state in PLACED and not isinstance(job.stored_spec, bytes):
-        return job
-    spec = job.spec
-    if not (job.is_placed or spec.array) and job.size_bytes - job.event_bytes <= LARGEST_JOB_BYTES:
-        return replace(job, stored_spec=pack(spec)) if job.stored_spec is spec else job
-    return job if job.stored_spec is spec else interned(replace(job, stored_spec=spec))
+    stored = job.stored_spec
+    may_be_packed = (
+        job.state not in PLACED and job.size_bytes - job.event_bytes <= LARGEST_JOB_BYTES
+    )
+    if isinstance(stored, bytes):
+        return job if may_be_packed else interned(replace(job, stored_spec=job.spec))
+    return replace(job, stored_spec=pack(stored)) if may_be_packed and not stored.array else job
