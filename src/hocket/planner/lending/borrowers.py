@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -18,6 +19,7 @@ _ROW = np.dtype(
     [
         ("size", float),  # the servers' worth of accelerators that it holds
         ("servers", np.int64),
+        ("first", np.int64),  # of those
         ("leave_s", float),  # that it is expected to take to leave
         ("load_s", float),  # and to load at its next start
         ("saved_s", float),  # it loses its work since then,
@@ -56,7 +58,8 @@ class Borrowers:
         request, at, row = job.request, job.placement, self._spare_rows.pop()
         self.running[request.name], self._row_of[request.name], self._job_in[row] = job, row, job
         size = request.accelerators / self._slots.width
-        self.rows[row] = size, len(at.servers), request.grace_s, 0.0, job.started_s, 1.0, False, 0
+        place = size, len(at.servers), at.servers[0]
+        self.rows[row] = *place, request.grace_s, 0.0, job.started_s, 1.0, False, 0
         self._costed_s = math.nan
         self._hold(job, row, +1)
 
@@ -90,10 +93,9 @@ class Borrowers:
 
     def claim(self, owner: str, placement: Placement) -> float:
         """An owner has been started there. Returns how long it may have to wait."""
-        if not self.running or not (evicted := self.jobs_in(self.rows_at(placement))):
+        if not self.running or not len(rows := self.rows_at(placement)):
             return 0.0
-        self._claimed[owner] = evicted
-        rows = [self._row_of[job.request.name] for job in evicted]
+        evicted = self._claimed[owner] = self.jobs_in(rows.tolist())
         self.rows["claims"][rows] += 1
         if not math.isnan(self._costed_s):
             self._costs_s[rows] = 0.0
@@ -111,10 +113,23 @@ class Borrowers:
         return bool(row["is_leaving"] or row["claims"])
 
     def rows_at(self, placement: Placement) -> Ints:
-        return _distinct(self.holder.take(placement.servers, 0).take(placement.slots, 1))
+        return self._distinct(self.holder.take(placement.servers, 0).take(placement.slots, 1))
 
     def rows_on(self, servers: Sequence[int] | Ints) -> Ints:
-        return _distinct(self.holder[np.asarray(servers, np.int64)])
+        return self._distinct(self.holder[np.asarray(servers, np.int64)])
+
+    def _distinct(self, rows: Ints) -> Ints:
+        if rows.size <= FEW**2:
+            return np.array(sorted({*rows.ravel().tolist()} - {NOBODY}), np.int64)
+        is_there = np.zeros(len(self.rows), np.bool_)
+        is_there[rows] = True
+        is_there[NOBODY] = False
+        return np.flatnonzero(is_there)
+
+    def servers_of(self, rows: Ints) -> Ints:
+        wide = self.jobs_in(rows[self.rows["servers"][rows] > 1].tolist())
+        others = np.fromiter(chain.from_iterable(job.placement.servers for job in wide), np.int64)
+        return np.append(self.rows["first"][rows], others)
 
     def jobs_in(self, rows: Iterable[int]) -> list[Job]:
         return [self._job_in[row] for row in rows]
@@ -153,9 +168,3 @@ class Borrowers:
                 if rest_s + cost_s < best[wanted][0]:
                     best[wanted] = rest_s + cost_s, rest + own
         return best[count][0], sorted(best[count][1][:count])
-
-
-def _distinct(rows: Ints) -> Ints:
-    if rows.size > FEW**2:
-        return np.unique(rows[rows != NOBODY])
-    return np.array(sorted({*rows.ravel().tolist()} - {NOBODY}), np.int64)

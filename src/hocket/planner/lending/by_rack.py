@@ -26,6 +26,11 @@ class ByRack(Sequence[list[int]]):
             own = own[self._prices[own].argsort(kind="stable")]
         return own.tolist()
 
+    def first(self, racks: Ints, taken: Ints) -> Ints:
+        """So many of each of these racks."""
+        prices = np.zeros(0) if self._prices is None else self._prices
+        return _first(self.servers, self._ends[racks], self.counts[racks], taken, prices)
+
     def by_price(self, prices: Floats) -> "ByRack":
         same = copy(self)
         same._prices = prices
@@ -41,3 +46,15 @@ def _listed(by_rack: Ints, rack_of: Ints, among: Flags, racks: int) -> tuple[Int
     for server in servers[:found]:
         counts[rack_of[server]] += 1
     return servers[:found], counts
+
+
+@compiled
+def _first(servers: Ints, ends: Ints, counts: Ints, taken: Ints, prices: Floats) -> Ints:
+    chosen, found = np.empty(taken.sum(), np.int64), 0
+    for piece, end in enumerate(ends):
+        own = servers[end - counts[piece] : end]
+        if len(prices):
+            own = own[np.argsort(prices[own], kind="mergesort")]
+        for server in own[: taken[piece]]:
+            chosen[found], found = server, found + 1
+    return chosen[:found]

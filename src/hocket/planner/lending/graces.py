@@ -37,9 +37,10 @@ class Graces:
         return max(evicted_s, max(each, default=evicted_s))
 
     def note(self, request: Request, started_s: float = math.inf) -> None:
-        self.forget(request.name)
+        if (known := self._jobs.get(request.name)) is None or known[0] != request.grace_s:
+            self.forget(request.name)
+            self._counts[request.grace_s] += 1
         self._jobs[request.name] = request.grace_s, request.killed_s(started_s)
-        self._counts[request.grace_s] += 1
 
     def forget(self, name: str) -> None:
         if name in self._jobs:

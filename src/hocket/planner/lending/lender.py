@@ -61,9 +61,10 @@ class Lender:
             placed = replace(placed, placement=replace(placed.placement, servers=placed.still_on))
         if (job := self.borrowers.running.get(name)) and not (placed and job.is_at(placed, leads)):
             self._end(job, view.ended if leads else None)
-        self._all_graces.forget(name)
         if request:
             self._all_graces.note(request)
+        else:
+            self._all_graces.forget(name)
         self.queue.discard(name)
         if request and placed:
             self._follow_running(request, placed)
@@ -75,11 +76,12 @@ class Lender:
         self.queue.catch_up()
 
     def _follow_running(self, request: Request, placed: Placed) -> None:
-        if (job := self.borrowers.running.get(request.name)) is None:
+        if job := self.borrowers.running.get(request.name):
+            job.request, job.started_s = request, placed.started_s
+            self.graces.note(request, placed.started_s)
+        else:
             job = Job(request, placed.placement, placed.started_s, placed.plan, placed.profile)
             self._adopt(job)
-        job.request, job.started_s = request, placed.started_s
-        self.graces.note(request, placed.started_s)
         self._price(job, max(placed.started_s, placed.saved_s or -math.inf))
         self.borrowers.note(request.name, is_leaving=placed.stopping_s is not None)
 
@@ -200,7 +202,6 @@ class Lender:
         self.queue.discard(job.request.name)
         self.borrowers.add(job)
         self.graces.note(job.request, job.started_s)
-        self._price(job, job.started_s)
 
     def _price(self, job: Job, saved_s: float) -> None:
         self.borrowers.note(job.request.name, saved_s=saved_s)

@@ -240,6 +240,7 @@ class PlacingLender(Lender):
         placement = replace(placement, flows=self._placer.flows_of(candidate))
         job = Job(request, placement, self._now_s, Plan(), self._estimator.own_profile(request))
         self._run(job)
+        self._price(job, job.started_s)
         self._vacant_since_s[candidate.servers] = np.inf
         self._tracker.started(job, features, candidate.paths)
         return job

@@ -51,6 +51,8 @@ class Site(NamedTuple):
         return self.placer.holes(offered.counts, np.maximum(offered.counts, self.slots.idle_counts))
 
     def names(self, rows: Ints) -> list[str]:
+        """Of those that could send between racks."""
+        rows = rows[self.borrowers.rows["servers"][rows] > 1]
         return [job.request.name for job in self.borrowers.jobs_in(rows.tolist())]
 
 
@@ -133,8 +135,7 @@ class Search:
     def _sets_without(self, spared: Flags, evicted: Ints) -> Iterator[Ints]:
         yield evicted[~spared[evicted]]
         is_open, costs_s = self._is_open.copy(), self._costs_s.copy()
-        for job in self._borrowers.jobs_in(np.flatnonzero(spared).tolist()):
-            is_open[list(job.placement.servers)] = False
+        is_open[self._borrowers.servers_of(np.flatnonzero(spared))] = False
         if is_open.sum() >= self._servers:
             costs_s[evicted] = 0.0
             low_s, high_s = self._prices_s(is_open, costs_s)
@@ -152,8 +153,7 @@ class Search:
 
     def _option(self, rows: Ints) -> Option | None:
         site, borrowers, is_freed = self._site, self._borrowers, self._borrowers.lent == 0
-        for job in borrowers.jobs_in(rows.tolist()):
-            is_freed[list(job.placement.servers)] = True
+        is_freed[borrowers.servers_of(rows)] = True
         offered = ByRack(site.slots, self._is_open & is_freed, self._low_s)
         if offered.counts.sum() < self._servers:
             return None
@@ -163,8 +163,8 @@ class Search:
         evicted = self._evicted(drafts[0], offered)
         wait_s = float(borrowers.rows["leave_s"][evicted].max(initial=0.0))
         cost_s = float(self._costs_s[evicted].sum()) + wait_s * self._servers
-        alike = [it for it in drafts if np.isin(self._evicted(it, offered), evicted).all()]
-        return Option(alike, offered, evicted, cost_s)
+        alike = [it for it in drafts[1:] if np.isin(self._evicted(it, offered), evicted).all()]
+        return Option([drafts[0], *alike], offered, evicted, cost_s)
 
     def _drafts(self, holes: Holes) -> list[Draft]:
         if self._servers <= holes.idle.max():
@@ -172,7 +172,7 @@ class Search:
         return self._site.placer.drafts(self._shape, holes, CANDIDATES)
 
     def _evicted(self, draft: Draft, offered: ByRack) -> Ints:
-        return self._borrowers.rows_on(draft.servers(offered))
+        return self._borrowers.rows_on(offered.first(draft.racks, draft.pieces))
 
     def _prices_s(self, is_open: Flags, costs_s: Floats) -> tuple[Floats, Floats]:
         return prices_of(self._site.slots, self._borrowers, is_open, costs_s, self._servers)

@@ -113,7 +113,8 @@ class Sparer:
         is_open[servers], order[servers] = True, np.arange(len(servers)) / len(servers)
         if (best := Search(self.site, shape, is_open, costs_s, order).best()) is None:
             return None
-        return Spared(best.drafts[0], tuple(best.drafts[0].servers(best.offered)), best.cost_s)
+        taken = best.offered.first((draft := best.drafts[0]).racks, draft.pieces)
+        return Spared(draft, tuple(taken.tolist()), best.cost_s)
 
     def _on_a_new_server(
         self, shape: Shape, accelerators: int, is_open: Flags, costs_s: Floats

@@ -112,11 +112,17 @@ def _grown(graph: Graph) -> Ints:
     """The order that always goes on to the server that talks most to those so far."""
     servers = len(graph.first) - 1
     pull, order = np.zeros(servers), np.zeros(servers, np.int64)
+    block = int(np.sqrt(servers)) + 1
+    most = np.zeros((servers + block - 1) // block)  # the strongest pull in each block of ranks
     for position in range(servers):
-        order[position] = rank = np.argmax(pull)
+        begin = np.argmax(most) * block
+        order[position] = rank = begin + np.argmax(pull[begin : begin + block])
         pull[rank] = -np.inf
+        most[rank // block] = pull[begin : begin + block].max()
         for edge in range(graph.first[rank], graph.first[rank + 1]):
-            pull[graph.peer[edge]] += graph.share[edge]
+            peer = graph.peer[edge]
+            pull[peer] += graph.share[edge]
+            most[peer // block] = max(most[peer // block], pull[peer])
     return order
 
 
