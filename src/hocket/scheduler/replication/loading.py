@@ -16,7 +16,8 @@ from hocket.store.layout import Damaged, Manifest, open_chunk
 
 REST_S = 0.001  # between two steps in spare time
 IDLE_S = 0.0002  # of processor time in that rest, however long a busy machine makes it
-CHUNKS_A_STEP = 3  # each takes about 3 ms
+LULL_S = 0.3  # with little to do, before it begins
+CHUNKS_A_STEP = 2  # each takes about 3 ms
 
 
 def opened(manifest: Manifest, stored: list[Item]) -> Iterator[bytes]:
@@ -61,7 +62,13 @@ class Loading:
         return chunk is not None
 
 
-async def _others_work() -> bool:
+async def until_idle() -> None:
+    """At first the supervisors examine their disks and agree, which all else waits for."""
+    while await _others_work(LULL_S, LULL_S / 4):
+        pass
+
+
+async def _others_work(rest_s: float = REST_S, idle_s: float = IDLE_S) -> bool:
     used_s = time.process_time()
-    await asyncio.sleep(REST_S)
-    return time.process_time() - used_s > IDLE_S
+    await asyncio.sleep(rest_s)
+    return time.process_time() - used_s > idle_s

@@ -135,7 +135,7 @@ class Log:
         # It is given the position and the stored chunks of a snapshot that is about to be loaded.
         self.before_loading: Callable[[int, Sequence[bytes]], Awaitable[None]] | None = None
         self._ahead: Loading | None = None
-        self._may_load_ahead = True
+        self.may_load_ahead = True
         self._announcing = asyncio.Lock()  # so that `before_loading` hears of the later one last
 
     @property
@@ -206,13 +206,13 @@ class Log:
     async def load_ahead(self, manifest: Manifest, stored: list[Item]) -> None:
         """A snapshot that the store is likely to have. See `loading`."""
         with suppress(Damaged, IndexError):
-            if self._may_load_ahead and not _is_earlier(stored):
+            if self.may_load_ahead and not _is_earlier(stored):
                 self._ahead = ahead = Loading(manifest, stored)
                 await self._announce(manifest, stored)
                 await ahead.in_spare_time()
 
     def stop_loading_ahead(self) -> Loading | None:
-        ahead, self._ahead, self._may_load_ahead = self._ahead, None, False
+        ahead, self._ahead, self.may_load_ahead = self._ahead, None, False
         if ahead:
             ahead.has_spare_time = False
         return ahead
