@@ -52,8 +52,10 @@ def orders_of(job: Job) -> Orders:
 def put_job(state: State, job: Job, event: str | None = None) -> Job:
     """Stores a job, and has its servers told if that changes their orders."""
     old = state.jobs.get(job.id)
-    if job.is_placed and old and old.is_placed and orders_of(old) != orders_of(job):
-        state.changes.servers.update(job.placement.servers)
+    if job.is_placed and old and old.is_placed:
+        is_stopped = job.state == "stopping" != old.state
+        if is_stopped or orders_of(old) != orders_of(job):
+            state.changes.servers.update(job.placement.servers)
     return state.put_job(job, event)
 
 

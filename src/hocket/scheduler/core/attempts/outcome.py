@@ -62,23 +62,28 @@ class Evidence:
 
     def __init__(self, job: Job, node_ranks: Iterable[int], name_of: Callable[[int], str]) -> None:
         self.job, self.attempt, self.name_of = job, job.latest, name_of
-        self.tasks = ended_tasks(job, node_ranks)
+        self.tasks = ended_tasks(job, node_ranks) if job.latest.rows.gone else []
         self.claiming = defaultdict[Claim, list[EndedTask]](list)
         for task in self.tasks:
             self.claiming[self._claim(task)].append(task)
 
     def outcome(self) -> Outcome:
-        return next(filter(None, (rule(self) for _, rule in RULES)), NO_OUTCOME)
+        for _, rule in RULES:
+            if outcome := rule(self):
+                return outcome
+        return NO_OUTCOME
 
     def witnesses(self) -> tuple[int, ...]:
         """The first task of each kind, and one that saw a cut."""
+        if not self.tasks:
+            return ()
         last_first = sorted(self.tasks, key=_precedence, reverse=True)
         firsts = {(self._claim(task), task.verdict): task.node_rank for task in last_first}
         seen = [cut.witness] if (cut := self.cut()) else []
         return tuple(sorted({*firsts.values(), *seen}))
 
     def first(self, claim: Claim) -> EndedTask | None:
-        return min(self.claiming[claim], key=_precedence, default=None)
+        return min(tasks, key=_precedence) if (tasks := self.claiming.get(claim)) else None
 
     @property
     def lacks_the_cause(self) -> bool:
@@ -193,15 +198,17 @@ Rule = Callable[[Evidence], Outcome | None]
 
 def _ordered(*causes: StopCause) -> Rule:
     def rule(evidence: Evidence) -> Outcome | None:
-        order = next(filter(None, map(evidence.attempt.order, causes)), None)
-        return Outcome(order.cause, order.reason) if order else None
+        for cause in causes:
+            if order := evidence.attempt.order(cause):
+                return Outcome(order.cause, order.reason)
+        return None
 
     return rule
 
 
 def _unless_finished(rule: Rule) -> Rule:
     """No order of the scheduler's own takes a success away. A person's was confirmed, and holds."""
-    return lambda evidence: None if evidence.has_finished else rule(evidence)
+    return lambda evidence: None if evidence.tasks and evidence.has_finished else rule(evidence)
 
 
 def _withdrawn(evidence: Evidence) -> Outcome | None:

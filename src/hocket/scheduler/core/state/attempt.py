@@ -108,6 +108,8 @@ class Rows(Struct, frozen=True, omit_defaults=True, gc=False):
 
     def put(self, changed: Mapping[int, Row]) -> "Rows":
         """With these rows, by node rank."""
+        if len(changed) == len(self.pages) == 1 == len(self.pages[0]):  # as for most jobs
+            return Rows(((changed[0],),), *map(int, _counts(changed[0])))
         copies: dict[int, list[Row]] = {}
         counts = astuple(self)[1:]
         for node_rank, row in changed.items():
