@@ -4,6 +4,9 @@ Only a few are in the queue at a time, since the planner looks no further among 
 The next enters as one is placed, and takes the array's place in the queue, just as if all had been
 there from the start. That is fair only if it waited behind its like, so each priority has its own
 few. And an element that had to wait for the array's limit is queued as of now.
+
+An array that takes lent servers back must claim them all within seconds, and each batch needs a
+round of the planner. So while its elements hold claims, each batch is twice as large as the last.
 """
 
 from bisect import bisect_left
@@ -22,6 +25,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 MOST_QUEUED = 100  # of one array and priority
+MOST_ADDED = 700  # to those, one for each element that claims lent slots
 STOPPED_A_STEP = 100  # elements of an array that is cancelled
 
 
@@ -38,7 +42,7 @@ def advance(state: State, array: Job, has_room: Callable[[State, Job], bool]) ->
     if array.state == "held" or not waiting or (limit and state.admitted(array.id) >= limit):
         return False
     minus_priority, next_index = min(waiting)
-    if index.queued_at[-minus_priority] >= MOST_QUEUED:
+    if index.queued_at[-minus_priority] >= MOST_QUEUED + min(index.claiming, MOST_ADDED):
         return False
     if next_index in unmade and not has_room(state, array):
         return False

@@ -24,6 +24,11 @@ class ArrayIndex:
         """How many count against the array's limit."""
         return len(self.by_state["queued"]) + sum(len(self.by_state[name]) for name in PLACED)
 
+    @property
+    def claiming(self) -> int:
+        """How many wait only for borrowers to leave."""
+        return len(self.by_state["queued"]) - self.queued_at.total()
+
     def room_kept(self, array: Job) -> int:
         """For how many of its unmade elements."""
         return min(array.progress.unmade.count, max(0, ROOM_KEPT - self.admitted))
