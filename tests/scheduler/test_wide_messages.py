@@ -12,6 +12,7 @@ from hocket.model.messages import MAX_LOST_PEERS, PartList, PeerList, PlacedPart
 from hocket.model.peer_lists import PeerListSender
 from hocket.scheduler.agents.fan_out import NEW_LAUNCH, SERVERS_A_TURN, WORK_A_TURN, FanOut
 from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.turns import next_slice
 from tests.scheduler.core.wide_jobs import ENDS, Site
 
 
@@ -83,7 +84,7 @@ def test_many_servers_are_told_in_slices_and_a_few_at_once():
         assert told.pop() == 9000
         for turns in 1, 2, 3, 3:
             assert told == list(range(turns * SERVERS_A_TURN))
-            await asyncio.sleep(0)
+            await next_slice()
 
     asyncio.run(run())
 
@@ -92,7 +93,7 @@ def test_more_servers_are_told_in_a_turn_if_they_are_sent_little():
     async def run():
         told = []
         FanOut(lambda server: told.append(server) or 1).add(range(20 * SERVERS_A_TURN))
-        await asyncio.sleep(0)
+        await next_slice()
         assert told == list(range(SERVERS_A_TURN + WORK_A_TURN))
 
     asyncio.run(run())

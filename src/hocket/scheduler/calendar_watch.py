@@ -19,6 +19,7 @@ from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.timeouts import MAKE_WAY_EVERY_S, REQUEST_S, now_s
+from hocket.scheduler.turns import next_slice
 
 MOST_BATCHES = 8  # on their way
 STEPS_A_TURN = 8  # of about 3 ms
@@ -35,7 +36,7 @@ async def in_turns(steps: Steps[Answer]) -> Answer:
             except StopIteration as end:
                 answer: Answer = end.value
                 return answer
-            await asyncio.sleep(0)
+            await next_slice()
 
 
 class CalendarWatch:

@@ -4,6 +4,8 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
+from hocket.scheduler.turns import call_as_a_slice
+
 SERVERS_A_TURN = 128  # of the event loop, if each is sent a new launch
 NEW_LAUNCH = 4  # its work, with its peers. The first servers' answers would hold up smaller slices
 WORK_A_TURN = SERVERS_A_TURN * NEW_LAUNCH
@@ -40,7 +42,7 @@ class FanOut:
             if self._pause_s:
                 loop.call_later(self._pause_s, self._take_turn)
             else:
-                loop.call_soon(self._take_turn)
+                call_as_a_slice(self._take_turn)
 
     def _take_turn(self) -> None:
         try:

@@ -24,6 +24,7 @@ from hocket.scheduler.history.keeper import Keeper
 from hocket.scheduler.history.queries import Queries
 from hocket.scheduler.telemetry.uses import JobUses
 from hocket.scheduler.timeouts import HISTORY_SEARCH_S
+from hocket.scheduler.turns import next_slice
 
 MOST_MERGED = 50  # users of a tenant, beyond which it is quicker to look at everyone's jobs
 
@@ -200,7 +201,7 @@ async def newest_first(
         if len(numbers) < ITEMS_A_SLICE:
             return
         before = numbers[-1]
-        await asyncio.sleep(0)
+        await next_slice()
 
 
 async def _elements(state: State, query: api.JobQuery, array: Job) -> list[api.JobSummary]:

@@ -29,6 +29,7 @@ from typing import Any, Literal, TypeVar
 
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.timeouts import OVER_LIMIT_WAIT_S, now_s
+from hocket.scheduler.turns import next_slice
 
 Item = TypeVar("Item")
 Kind = Literal["plain", "brief", "survey", "bulky"]
@@ -158,4 +159,4 @@ async def in_slices(items: Iterable[Item]) -> AsyncIterator[list[Item]]:
     remaining = iter(list(items))
     while some := list(islice(remaining, ITEMS_A_SLICE)):
         yield some
-        await asyncio.sleep(0)
+        await next_slice()

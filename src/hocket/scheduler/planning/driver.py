@@ -66,6 +66,7 @@ from hocket.scheduler.timeouts import (
     PLANNER_TICK_S,
     RETRY_S,
 )
+from hocket.scheduler.turns import next_slice
 from hocket.site.containment import contained
 
 logger = logging.getLogger(__name__)
@@ -316,7 +317,7 @@ class Planning:
                 size += size_of(fact)
             if not (steps := steps - 1):
                 rested_s = self._thread_s()
-                await asyncio.sleep(0)
+                await next_slice()
                 leading = self._leadership.leading
                 earned = int((self._thread_s() - rested_s) / timeouts.A_VIEW_S) if leading else 0
                 steps = min(max(earned, SHORTEST_SLICE), LONGEST_SLICE)

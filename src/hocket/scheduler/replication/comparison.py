@@ -32,6 +32,7 @@ from hocket.scheduler.replication.log_follower import LogFollower, Tail
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import now_s
+from hocket.scheduler.turns import next_slice
 
 logger = logging.getLogger(__name__)
 
@@ -261,6 +262,7 @@ class Comparison:
                     await timeouts.until(lambda: not self.rush.is_on, latest_s - now_s())
                 rested_s = now_s()
                 await asyncio.sleep(timeouts.DIGEST_STEP_EVERY_S)
+                await next_slice()
                 earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S
                 if pace == "spare" and follower.tail.replay_s < timeouts.FAR_TOO_LONG_S:
                     steps = HURRY if earned < 2 else 1

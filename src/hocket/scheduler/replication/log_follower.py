@@ -118,6 +118,7 @@ class LogFollower:
         self._held: _Held | None = None
         self._in_a_hurry = 0  # callers of `barrier`
         self._advanced = asyncio.Event()
+        self._told_s = -math.inf  # when it last applied an entry on its leader's word
         self._log = log
         self._changed = changed
         self._thread_s = thread_s
@@ -155,9 +156,10 @@ class LogFollower:
         """
         with suppress(_Halted):
             if self._take_if_next(data, stands=True):
-                self.current_s = now_s()
+                self.current_s = self._told_s = now_s()
             elif position_of(data) > self.position:
                 self._early.append(data)
+                self._advanced.set()
                 self._wanted.set()
 
     def absorb_own(self, data: bytes, entry: Entry, tell_others: Callable[[], None]) -> None:
@@ -165,7 +167,7 @@ class LogFollower:
         with suppress(_Halted):
             if entry.position > self.position:
                 self._apply(entry, len(data), tell_others)
-                self.current_s = now_s()
+                self.current_s = self._told_s = now_s()
             elif not self.failure:
                 tell_others()
 
@@ -175,6 +177,8 @@ class LogFollower:
         `in_a_hurry` is for a caller who expects no word from the last entry's leader.
         """
         self._in_a_hurry += in_a_hurry
+        if in_a_hurry:
+            self._advanced.set()
         reader = asyncio.get_running_loop().create_future()
         self._readers[reader] = None
         self.unanswered_s = min(self.unanswered_s, now_s())
@@ -310,6 +314,7 @@ class LogFollower:
                 )
                 await asyncio.sleep(STORE_BEHIND_S)
                 return False
+            await self._await_word(head)
             position, epoch, advanced_s = self.position, self.state.ledger.epoch, self.advanced_s
             before = self.applied
             while self.position < head:
@@ -328,6 +333,14 @@ class LogFollower:
             self.current_s = now_s()
             return True
         return False
+
+    async def _await_word(self, head: int) -> None:
+        """While the leader's entries keep coming, that is quicker than to read them back."""
+        while self.position < head and not (self._early or self._in_a_hurry):
+            if (left_s := self._told_s + timeouts.POLL_S - now_s()) < RETRY_S:
+                return
+            self._advanced.clear()
+            await timeouts.wait(self._advanced, left_s)
 
     def _take_early(self) -> None:
         while self._early:

@@ -16,6 +16,7 @@ from hocket.scheduler.api.shares import ITEMS_A_SLICE
 from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import INDEX_REST_S
+from hocket.scheduler.turns import next_slice
 from hocket.site.containment import contained
 
 SPARE = 0.5  # the thread has time to spare while it works for less than this share
@@ -80,8 +81,8 @@ class Index(ABC, Generic[Part]):
         self._allowance -= parts
 
     async def _catch_up(self) -> None:
-        while not self._gain():  # noqa: ASYNC110, since each turn does some of the work
-            await asyncio.sleep(0)
+        while not self._gain():
+            await next_slice()
 
     def _gain(self) -> bool:
         """Renews a slice more than has gone stale meanwhile, so no flood keeps a reader waiting."""
