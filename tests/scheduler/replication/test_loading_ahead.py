@@ -28,7 +28,7 @@ def fed(monkeypatch) -> list[bytes]:
         chunks.append(chunk)
         real(loader, chunk)
 
-    async def others_work():
+    async def others_work(*_):
         await asyncio.sleep(0)
 
     real, chunks = snapshot.Loader.feed, []

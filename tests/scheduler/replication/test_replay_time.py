@@ -11,7 +11,14 @@ from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.replication import log_follower
 from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.rush import Rush
-from hocket.scheduler.timeouts import ELECTION_S, FAR_TOO_LONG_S, LOADER_AWAITED_S, REPLAY_S
+from hocket.scheduler.timeouts import (
+    COMPARE_S,
+    ELECTION_S,
+    FAR_TOO_LONG_S,
+    LOADER_AWAITED_S,
+    REPLAY_S,
+    RUSH_AWAITED_BRIEFLY_S,
+)
 from hocket.store.layout import MANIFEST_KEY, open_manifest
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
@@ -27,6 +34,7 @@ class Slowed:
         for node in self.world.network.nodes:
             if node.replica:
                 node.replica.log_follower._thread_s = lambda: self.used_s
+                node.replica._compaction._thread_s = lambda: self.used_s
         self.world.timeline.run_until(self.world.timeline.now_s + for_s)
 
     @property
@@ -64,6 +72,21 @@ def test_a_slow_one_is_cut_in_time(site):
         assert (site.world.checks.truth.ledger.position - site.saved) * site.entry_s < REPLAY_S
 
 
+@pytest.mark.parametrize("snapshot_s", [0.5, 5.0])
+def test_snapshots_cost_no_more_than_the_replay_that_they_save(site, monkeypatch, snapshot_s):
+    def costly(image, checksum):
+        site.used_s += snapshot_s
+        made.append(image)
+        yield from chunks(image, checksum)
+
+    chunks, made, first = snapshot.Image.chunks, [], site.world.checks.truth.ledger.position
+    monkeypatch.setattr(snapshot.Image, "chunks", costly)
+    site.entry_s = 0.05
+    site.run(120.0)
+    applied_s = (site.world.checks.truth.ledger.position - first) * site.entry_s
+    assert len(made) > 3 and (len(made) - 1) * snapshot_s <= applied_s
+
+
 def test_in_a_rush_it_may_be_longer(site, monkeypatch):
     site.run(10.0)
     monkeypatch.setattr(Rush, "is_on", True)
@@ -73,6 +96,19 @@ def test_in_a_rush_it_may_be_longer(site, monkeypatch):
         entries = site.world.checks.truth.ledger.position - max(first, site.saved)
         tails_s.append(entries * site.entry_s)
     assert REPLAY_S < max(tails_s) < FAR_TOO_LONG_S
+
+
+def test_a_rush_that_follows_a_start_puts_off_the_first_snapshot_only_briefly(site, monkeypatch):
+    monkeypatch.setattr(Rush, "is_on", True)
+    site.entry_s, nodes = 0.2, site.world.network.nodes
+    for number in range(3):
+        nodes[number].crash()
+        nodes[number] = Node(number, CLUSTER, site.world.network, site.world.store)
+    site.run(0.01)
+    site.run(RUSH_AWAITED_BRIEFLY_S - 1)
+    assert not any(node.replica.peers.digests for node in nodes)
+    site.run(3 * COMPARE_S)
+    assert site.saved
 
 
 def test_an_entry_that_holds_up_every_replica_deposes_nobody(site):

@@ -45,7 +45,7 @@ MOST_STEPS_A_TURN = 50  # of the event loop
 Pace = Literal[
     "even",  # however long the loop's turns are, by taking more steps in each; not in a rush
     "timely",  # even in a rush, and faster once the next digest is due
-    "spare",  # in the thread's spare time: a first digest has all records, while agents return
+    "spare",  # in the thread's spare time: for a first digest, unless a snapshot waits for it
 ]
 Verdict = Literal[
     "confirmed",
@@ -151,10 +151,10 @@ class Comparison:
             self._diverge(check.image, f"its own index {check.wrong}")
 
     async def _keep_comparing(self) -> None:
-        digest, latest_s = None, now_s() + timeouts.RUSH_AWAITED_S
+        digest, began_s = None, now_s()
         while True:
             sample, was_readable = await self._next_sample(), digest != UNREADABLE
-            if digest is None and self.rush.is_on and now_s() < latest_s:
+            if digest is None and self.rush.is_on and now_s() < began_s + self._put_off_s():
                 continue  # most records are about to change, and would be hashed three times
             try:
                 await self._pace(self._digester.take(sample.image), "timely" if digest else "spare")
@@ -178,6 +178,13 @@ class Comparison:
                 if self._log_follower.divergence:
                     logger.warning("Answering again, with the state that was reloaded.")
                     self._log_follower.divergence = ""
+
+    def _put_off_s(self) -> float:
+        """How long the first digest makes way for a rush. No snapshot is written before it."""
+        return timeouts.RUSH_AWAITED_BRIEFLY_S if self._is_far_behind() else timeouts.RUSH_AWAITED_S
+
+    def _is_far_behind(self) -> bool:
+        return self._log_follower.tail.replay_s >= timeouts.FAR_TOO_LONG_S
 
     async def confirmed(self, can_wait: bool) -> Sound | None:
         """The latest state that is fit for a snapshot, which perhaps `can_wait` for a witness."""
@@ -264,7 +271,9 @@ class Comparison:
                 await asyncio.sleep(timeouts.DIGEST_STEP_EVERY_S)
                 await next_slice()
                 earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S
-                if pace == "spare" and follower.tail.replay_s < timeouts.FAR_TOO_LONG_S:
+                if pace == "spare" and self._is_far_behind():
+                    steps = min(HURRY * MOST_STEPS_A_TURN, HURRY * earned + HURRY)
+                elif pace == "spare":
                     steps = HURRY if earned < 2 else 1
                 else:
                     is_late = pace != "even" and self._due

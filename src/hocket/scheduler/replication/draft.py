@@ -40,22 +40,31 @@ class Draft:
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
         try:
             while self._writes and not kind:
-                await self._reap()
+                await self._await_one()
         finally:
             for write in self._writes:
                 if not (write.cancel() or write.cancelled()):
                     write.exception()  # the first is enough
 
-    async def add(self, chunk: bytes) -> None:
-        while len(self._writes) >= self._window or sum(self._writes.values()) >= MOST_BYTES_AT_ONCE:
-            await self._reap()
+    @property
+    def has_room(self) -> bool:
+        return len(self._writes) < self._window and sum(self._writes.values()) < MOST_BYTES_AT_ONCE
+
+    async def until_room(self) -> None:
+        self._reap()
+        while not self.has_room:
+            await self._await_one()
+
+    def add(self, chunk: bytes) -> None:
         so_far, value = self.manifest, seal_chunk(chunk)
         self._writes[asyncio.create_task(self._insist(so_far.chunks, value))] = len(value)
         self.manifest = Manifest(so_far.position, so_far.chunks + 1, so_far.size_bytes + len(chunk))
 
-    async def _reap(self) -> None:
-        if not any(write.done() for write in self._writes):
-            await asyncio.wait(self._writes, return_when=asyncio.FIRST_COMPLETED)
+    async def _await_one(self) -> None:
+        await asyncio.wait(self._writes, return_when=asyncio.FIRST_COMPLETED)
+        self._reap()
+
+    def _reap(self) -> None:
         for write in [write for write in self._writes if write.done()]:
             del self._writes[write]
             write.result()

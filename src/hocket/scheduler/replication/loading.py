@@ -11,12 +11,10 @@ from collections.abc import Iterator
 
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.timeouts import LULL_S, SPARE_REST_S, SPARE_USE_S
 from hocket.store.client import Item
 from hocket.store.layout import Damaged, Manifest, open_chunk
 
-REST_S = 0.001  # between two steps in spare time
-IDLE_S = 0.0002  # of processor time in that rest, however long a busy machine makes it
-LULL_S = 0.3  # with little to do, before it begins
 CHUNKS_A_STEP = 2  # each takes about 3 ms
 
 
@@ -43,7 +41,7 @@ class Loading:
         loop to make or pass on a seed. So this rests while anything else works."""
         try:
             while self.has_spare_time and all(self._step() for _ in range(CHUNKS_A_STEP)):
-                while await _others_work() and self.has_spare_time:
+                while await _others_work(SPARE_REST_S, SPARE_USE_S) and self.has_spare_time:
                     pass
         except Exception as error:
             self._error = error
@@ -68,7 +66,7 @@ async def until_idle() -> None:
         pass
 
 
-async def _others_work(rest_s: float = REST_S, idle_s: float = IDLE_S) -> bool:
+async def _others_work(rest_s: float, idle_s: float) -> bool:
     used_s = time.process_time()
     await asyncio.sleep(rest_s)
     return time.process_time() - used_s > idle_s
