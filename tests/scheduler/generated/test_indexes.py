@@ -46,7 +46,8 @@ class Readers:
         self._replica.follow(state := site.state)
         self.get, self._indexes = self._replica.get, self._replica.services.indexes
         if state.ledger.position % self._entries_a_read:  # so an entry finds them half renewed
-            for each in self._indexes.groups(), self._indexes.jobs, self._indexes.in_the_way:
+            indexes = self._indexes
+            for each in indexes.groups(), indexes.jobs, indexes.queues, indexes.in_the_way:
                 each.renew_some(2)
         elif state.servers:
             views = afresh.servers(self._replica)
@@ -97,7 +98,7 @@ class Readers:
             assert list(client.all_jobs(query)) == [job for job in own if job.state in wanted]
         queue = self.get(routes.QUEUE, api.QueueQuery(5), user)
         assert [job.job for job in queue.jobs] == afresh.queue(state, user)[:5]
-        jobs = self._indexes.jobs
+        jobs = self._run(self._indexes.queues.current())
         counts, accelerators, oldest_s = afresh.queue_by_tenant(state)
         assert (jobs.queued_jobs, jobs.queued_accelerators) == (counts, accelerators)
         assert jobs.oldest_by_tenant() == oldest_s

@@ -242,7 +242,7 @@ async def _elements(state: State, query: api.JobQuery, array: Job) -> list[api.J
 async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
     """An array stands for its elements. One that only waits for its own to end comes last."""
     await call.replica.read()
-    index, limit, jobs = await call.indexes.jobs.current(), call.input.limit, dict[str, Job]()
+    index, limit, jobs = await call.indexes.queues.current(), call.input.limit, dict[str, Job]()
     for place in index.queue(None if call.is_operator else call.caller.name):
         if job := index.state.jobs.get(str(place.number)):
             jobs[job.id] = job

@@ -169,7 +169,7 @@ class TenantMetrics:
         return _family(GaugeMetricFamily, "unused_accelerators", "Held by idle jobs", unused)
 
     async def _queue(self) -> list[Metric]:
-        index = await self._indexes.jobs.current()
+        index = await self._indexes.queues.current()
         jobs, wanted, longest_s = self._zeros(), self._zeros(), self._zeros()
         for tenant, since_s in index.oldest_by_tenant().items():
             jobs[label := self._label(tenant)] += index.queued_jobs[tenant]

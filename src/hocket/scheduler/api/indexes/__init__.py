@@ -10,6 +10,7 @@ from hocket.scheduler.api import server_views
 from hocket.scheduler.api.indexes.calendar import InTheWay
 from hocket.scheduler.api.indexes.index import Index
 from hocket.scheduler.api.indexes.jobs import Jobs
+from hocket.scheduler.api.indexes.queues import Queues
 from hocket.scheduler.api.indexes.racks import Racks
 from hocket.scheduler.api.indexes.rows import Rows
 from hocket.scheduler.api.indexes.servers import Addresses, ServerGroups
@@ -43,6 +44,10 @@ class Indexes:
         return Jobs(self._replica)
 
     @cached_property
+    def queues(self) -> Queues:
+        return Queues(self._replica)
+
+    @cached_property
     def rows(self) -> Rows:
         return Rows(self._replica)
 
@@ -70,7 +75,7 @@ class Indexes:
 
     async def keep_up(self) -> None:
         """Works ahead on those that would keep their first reader waiting for seconds."""
-        usual: list[Index[Any]] = [self.groups(), self.rows, self.in_the_way]
+        usual: list[Index[Any]] = [self.jobs, self.groups(), self.rows, self.in_the_way]
         while True:
             await asyncio.sleep(INDEX_IDLE_S)
             for index in usual if self._replica.ready else ():

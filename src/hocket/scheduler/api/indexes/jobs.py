@@ -1,18 +1,14 @@
-"""Jobs by number and by their place in the queue, so that a page costs only what it shows."""
+"""Jobs by state and number, so that a page costs only what it shows."""
 
-import math
 from bisect import bisect_left, insort
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from itertools import chain, product
-from typing import Literal, TypeVar
-
-from msgspec import Struct
+from typing import Any, Literal, TypeVar
 
 from hocket.model.api import FINISHED, STATES_NAMED, JobState, StateFilter
 from hocket.model.arrays import split_id
 from hocket.scheduler.api.indexes.index import Index
-from hocket.scheduler.core.state.array_index import unmade_state
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes
 
@@ -20,16 +16,6 @@ Kind = JobState | Literal["array", "finished array"]  # an array is in its eleme
 ARRAYS: tuple[Kind, ...] = ("array", "finished array")
 
 _Key = TypeVar("_Key")
-_Item = TypeVar("_Item", int, "Place")
-
-
-class Place(Struct, frozen=True, order=True, gc=False):
-    """In the queue. An array has one while it has queued elements with no records."""
-
-    is_array: bool
-    since_s: float = -math.inf
-    number: int = 0
-    element: int = -1
 
 
 def kinds_in(wanted: StateFilter | None) -> list[Kind]:
@@ -61,24 +47,10 @@ class Jobs(Index[str]):
             if array and user in (None, array.user) and array.spec.name != name:
                 yield from map(self.state.jobs.__getitem__, own)
 
-    def queue(self, user: str | None) -> Sequence[Place]:
-        """The longest queued first, and arrays last."""
-        return self._queues.get(user, ())
-
-    def oldest_by_tenant(self) -> dict[str, float]:
-        """The uptime since when the tenant's longest queued job has waited."""
-        return {
-            tenant: min(it.since_s for it in (own[0], *own[bisect_left(own, Place(True)) :][:1]))
-            for tenant, own in self._tenants_queues.items()
-        }
-
     def _begin(self) -> Iterable[str]:
         self._numbers: dict[tuple[str | None, Kind], list[int]] = {}  # by user, or of all
-        self._queues: dict[str | None, list[Place]] = {}  # likewise
-        self._tenants_queues: dict[str, list[Place]] = {}
         self._elements = defaultdict[str, dict[str, set[str]]](dict)  # by name, then array
         self._entered: dict[str, Job] = {}  # the records as they were when they were entered
-        self.queued_jobs, self.queued_accelerators = Counter[str](), Counter[str]()  # by tenant
         return self.state.jobs
 
     def _touched(self, changes: Changes) -> Iterable[str]:
@@ -88,17 +60,16 @@ class Jobs(Index[str]):
         old, job = self._entered.pop(part, None), self.state.jobs.get(part)
         if job:
             self._entered[part] = job
-        if old and job and old.is_placed and (old.state, old.spec) == (job.state, job.spec):
+        if old and job and old.state == job.state and not job.is_element:
             return
         for record, sign in (old, -1), (job, +1):
             if record:
                 (self._name if record.is_element else self._shelve)(record, sign)
-                self._line_up(record, sign)
 
     def _shelve(self, job: Job, sign: int) -> None:
         kind, number = ARRAYS[job.is_finished] if job.array else job.state, int(job.id)
         for user in job.user, None:
-            _put(self._numbers, (user, kind), number, sign)
+            put(self._numbers, (user, kind), number, sign)
 
     def _name(self, element: Job, sign: int) -> None:
         arrays, array = self._elements[element.spec.name], split_id(element.id)[0]
@@ -109,21 +80,8 @@ class Jobs(Index[str]):
         if not arrays:
             del self._elements[element.spec.name]
 
-    def _line_up(self, job: Job, sign: int) -> None:
-        state, count = (unmade_state(job), job.array.unmade.count) if job.array else (job.state, 1)
-        if state != "queued" or not count:
-            return
-        (number, element), tenant = split_id(job.id), job.spec.tenant
-        element = -1 if element is None else element
-        place = Place(bool(job.array), job.queued_uptime_s, int(number), element)
-        for user in job.user, None:
-            _put(self._queues, user, place, sign)
-        _put(self._tenants_queues, tenant, place, sign)
-        self.queued_jobs[tenant] += sign * count
-        self.queued_accelerators[tenant] += sign * count * job.accelerators
 
-
-def _put(lists: dict[_Key, list[_Item]], key: _Key, item: _Item, sign: int) -> None:
+def put(lists: dict[_Key, list[Any]], key: _Key, item: Any, sign: int) -> None:
     """Into a sorted list, or out of it."""
     if sign > 0:
         insort(lists.setdefault(key, []), item)
