@@ -50,7 +50,7 @@ def test_it_waits_only_until_the_rush_is_over(scene):
 
 
 def test_it_keeps_up_with_a_rush_that_lasts(scene, monkeypatch):
-    monkeypatch.setattr(keeper, "MAKES_WAY_S", 2.5)
+    monkeypatch.setattr(keeper, "HISTORY_MAKES_WAY_S", 2.5)
     seen = []
     for _ in range(6):
         scene.cancel(600)

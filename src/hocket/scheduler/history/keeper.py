@@ -53,6 +53,7 @@ from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import (
     HISTORY_AWAITED_S,
     HISTORY_HUNG_S,
+    HISTORY_MAKES_WAY_S,
     HISTORY_PAGE_S,
     HISTORY_QUOTA_S,
     HISTORY_RECENT_S,
@@ -72,7 +73,6 @@ T = TypeVar("T")
 RECENT_BYTES = 20_000_000  # of finished jobs; beyond that they leave the state early
 
 RECORDS_A_ROUND = 1_000
-MAKES_WAY_S = 10.0  # at most, in one rush
 
 _FAULTS = sqlite3.Error, OSError, DamagedRecord, DamagedFile
 
@@ -442,7 +442,7 @@ class Keeper:
         is_lost = held.lacking and self._all_lack(held.lacking)
         old_s = -math.inf if is_lost else state.ledger.uptime_s - HISTORY_RECENT_S
         pressing = last_full_reading(state.ledger.history)
-        is_rushed = self._endings.is_on and now_s() < self._calm_s + MAKES_WAY_S
+        is_rushed = self._endings.is_on and now_s() < self._calm_s + HISTORY_MAKES_WAY_S
         most = len(self._written) if is_rushed and not is_history_behind(state) else RECORDS_A_ROUND
         for serial, one in islice(unstored(state), most):
             uptime_s = one.finished_uptime_s if isinstance(one, Job) else one.uptime_s
