@@ -33,15 +33,16 @@ def after_attempt(job: Job, keeps_servers: bool) -> Job:
 
 def has_crashed(job: Job) -> bool:
     """Whether its latest attempt, which is over, ended early and by its own fault."""
-    outcome, lasted_s = job.latest.outcome, job.latest.lasted_s
-    if outcome.cause == "requeue":
-        return lasted_s < NO_WORK_S
+    if (outcome := job.latest.outcome).cause == "requeue":
+        return job.latest.lasted_s < NO_WORK_S
     is_own = outcome.lost is None and not outcome.by_the_network
-    return outcome.cause in ("failure", "hang") and is_own and lasted_s < bad_servers.LASTING_S
+    has_failed = is_own and outcome.cause in ("failure", "hang")
+    return has_failed and job.latest.lasted_s < bad_servers.LASTING_S
 
 
 def with_crash_counted(job: Job) -> Job:
-    crashes = job.backoff.crashes + has_crashed(job)
+    if not (crashes := job.backoff.crashes + has_crashed(job)):
+        return job
     has_lasted = job.latest.lasted_s >= bad_servers.LASTING_S
     return job.with_backoff(crashes=0 if has_lasted else min(crashes, MOST_CRASHES))
 

@@ -121,4 +121,7 @@ def _context(job: Job, command: Exit | None) -> _Context:
 
 
 def _verdict(context: _Context, end: Exit) -> Verdict:
-    return next(verdict for holds, verdict in VERDICTS if holds(context, end))
+    for holds, verdict in VERDICTS:
+        if holds(context, end):
+            return verdict
+    raise AssertionError("the last row always holds")

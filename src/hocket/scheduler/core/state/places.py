@@ -30,8 +30,9 @@ def _request(state: State, job: Job) -> Request:
 
 def objection(state: State, job: Job, placement: Placement, *bases: fit.Basis) -> str | None:
     """Why a job may not start there now."""
+    cluster, spec = state.ledger.cluster, job.spec
     for number in placement.servers:
-        if not pools.has(state.ledger.cluster, job.spec, number):
+        if not pools.has(cluster, spec, number):
             return f"server {number} is not of its pool"
     size = len(placement.servers) * len(placement.slots)
     for bar in bars(state, job, *bases, accelerators=size):
