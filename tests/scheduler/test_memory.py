@@ -35,6 +35,24 @@ def test_allocations_set_off_no_collection_but_garbage_is_still_collected(
     assert gc.isenabled()
 
 
+def test_a_state_that_is_being_loaded_is_not_walked(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(memory, "HEARTBEAT_S", 0.01)
+    monkeypatch.setattr(memory, "COLLECT_EVERY_S", 1e9)
+    monkeypatch.setattr(memory, "collect_young", collect := Mock())
+
+    async def play() -> None:
+        pacing = asyncio.create_task(memory.pace_collector(lambda: True))
+        await asyncio.sleep(0)
+        frozen, kept = gc.get_freeze_count(), [Cycle() for _ in range(2 * memory.MOST_UNFROZEN)]
+        async with asyncio.timeout(60):
+            while not collect.called and gc.get_freeze_count() < frozen + len(kept) / 2:
+                kept.append(await asyncio.sleep(0.01))
+        pacing.cancel()
+
+    asyncio.run(play())
+    assert not collect.called
+
+
 @pytest.fixture
 def no_collector():
     gc.disable()

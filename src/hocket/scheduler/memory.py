@@ -78,8 +78,11 @@ class Heap:
         return sys.getallocatedblocks() - self._empty_blocks
 
 
-async def pace_collector() -> NoReturn:
-    """Collects by the clock, and not by allocations, which come fastest to a replica that lags."""
+async def pace_collector(is_loading: Callable[[], bool] = bool) -> NoReturn:
+    """Collects by the clock, and not by allocations, which come fastest to a replica that lags.
+
+    What is made in bulk while a replica loads its state is that state, and is frozen unseen.
+    """
     gc.disable()
     gc.freeze()
     try:
@@ -87,7 +90,10 @@ async def pace_collector() -> NoReturn:
         while True:
             await asyncio.sleep(HEARTBEAT_S)
             is_due = time.monotonic() - collected_s > COLLECT_EVERY_S
-            if is_due or gc.get_count()[0] > MOST_UNFROZEN:
+            is_bulk = gc.get_count()[0] > MOST_UNFROZEN
+            if is_bulk and is_loading():
+                gc.freeze()
+            elif is_due or is_bulk:
                 collect_young()
                 collected_s = time.monotonic()
     finally:
