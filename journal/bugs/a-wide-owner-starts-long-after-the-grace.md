@@ -11,3 +11,5 @@
 **Cost.** After a wide eviction, borrowers are queued again up to 20 s later. Claims, servers and the ledger each have a new field.
 
 **Tests.** `tests/scheduler/core/test_evictions_in_steps.py`, `test_departures.py`, and `tests/scheduler/test_backlog_simulation.py`.
+
+**A fault of the fix.** The simulator applies no entries between its events, so at first it evicted only an owner's first 400 tasks. Reading the core's other users found that. `tests/sim/test_cost_of_evictions.py` shows it.

@@ -5,6 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 from hocket.cli.main import run as hocket
+from hocket.scheduler.core.attempts import loans
 from hocket.sim import comparison
 
 CLUSTER = """[cluster]
@@ -36,3 +37,18 @@ def test_it_agrees_with_a_simulation(tmp_path, monkeypatch, capsys):
     said = float(re.search(r"([\d.]+)% to evictions", says("compare ours --seeds=1"))[1])
     assert lost > 4
     assert abs(lost - said) < 2
+
+
+def test_a_simulated_owner_evicts_more_than_one_entry_would(tmp_path, monkeypatch):
+    def summary(out):
+        assert hocket(["simulate", "ours", f"--out={out}"]) == 0
+        return json.loads((tmp_path / out / "summary.json").read_text())["losses"]
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "jobs.csv").write_text("\n".join([*ROWS[:2], *ROWS[1:]]) + "\n")
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    importing = "import jobs.csv --cluster=cluster.toml --borrow=scavenger --out=ours"
+    assert hocket(importing.split()) == 0
+    at_once = summary("whole")
+    monkeypatch.setattr(loans, "EVICTIONS_AN_ENTRY", 1)
+    assert at_once["evictions"] and summary("steps") == at_once

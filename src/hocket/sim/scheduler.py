@@ -56,7 +56,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.ledger import Account, Ledger
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.spent import Spent
-from hocket.scheduler.core.state.state import Changes, State
+from hocket.scheduler.core.state.state import Changes, State, Tally
 from hocket.scheduler.planning.feed import Feed
 from hocket.sim.playback import BadDecision
 
@@ -163,6 +163,9 @@ class Scheduler:
     def commit(self, decision: Decision) -> None:
         """One that names its job by number."""
         carry_out(self.state, Decided(self.state.ledger.generation, decision))
+        while self.state.evicting:  # the entries that would follow take no simulated time
+            self.state.tally = Tally()
+            loans.go_on_evicting(self.state)
         self._feed.decided([decision])
 
     def save_every_s(self, start: Start) -> float:
