@@ -57,7 +57,8 @@ class CalendarWatch:
         self._mender.changed(changes)
 
     async def make_way(self) -> None:
-        approaches, looked_s = self._approaches, now_s() - LOOK_S
+        """While it is behind it sets no timer, which would cost a second turn of a busy loop."""
+        approaches, looked_s, next_s = self._approaches, now_s() - LOOK_S, now_s()
         while True:
             state, began_s = self._log_follower.state, now_s()
             # This replica's clock may be ahead, so no job leaves before most clocks say so.
@@ -65,12 +66,14 @@ class CalendarWatch:
             if (leads := self._leads()) and began_s - looked_s >= LOOK_S:
                 looked_s = began_s
                 approaches.look_again()
-            rest_s = SWEEP_S * approaches.catch_up(state, date_s)
+            is_current, rest_s = approaches.catch_up(state, date_s), SWEEP_S
             if leads and approaches.is_time(date_s):
-                if self._batches < MOST_BATCHES:
-                    self._propose(approaches.take(state, date_s))
-                rest_s = began_s + MAKE_WAY_EVERY_S - now_s()
-            await asyncio.sleep(rest_s)
+                if next_s <= began_s + MAKE_WAY_EVERY_S / 2:
+                    next_s = max(next_s, began_s - MAKE_WAY_EVERY_S) + MAKE_WAY_EVERY_S
+                    if self._batches < MOST_BATCHES:
+                        self._propose(approaches.take(state, date_s))
+                rest_s = next_s - now_s()
+            await asyncio.sleep(rest_s if is_current else 0)
 
     def _propose(self, batch: list[MakeWay]) -> None:
         def settled(_: object) -> None:
