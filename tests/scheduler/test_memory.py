@@ -18,6 +18,7 @@ def test_allocations_set_off_no_collection_but_garbage_is_still_collected(
 ) -> None:
     monkeypatch.setattr(memory, "COLLECT_EVERY_S", 0.01)
     monkeypatch.setattr(memory, "HEARTBEAT_S", 0.01)
+    monkeypatch.setattr(memory, "BUSY", 60.0)
 
     async def play() -> None:
         pacing = asyncio.create_task(memory.pace_collector())
@@ -70,7 +71,8 @@ def test_what_a_collection_walks_does_not_grow_with_the_heap(held: int, no_colle
     assert len(gc.get_objects()) < 1_000
 
 
-def test_a_request_that_outlives_a_few_collections_is_not_frozen(no_collector) -> None:
+def test_a_request_that_outlives_a_few_collections_is_not_frozen(no_collector, monkeypatch) -> None:
+    monkeypatch.setattr(memory, "COLLECTION_S", 60.0)
     request = Cycle()
     garbage = weakref.ref(request)
     memory.collect_young()
@@ -113,3 +115,17 @@ def test_frozen_garbage_is_bounded_and_a_leader_hands_over_before_it_collects(
     with pytest.raises(EOFError):
         asyncio.run(memory.bound_the_heap(heap, lambda: 100_000, leads, hand_over))
     assert happened == happens and bool(garbage()) == (not happens)
+
+
+@pytest.mark.parametrize(("garbage", "collections"), [(0, 10), (memory.LITTLE_GARBAGE, 82)])
+def test_a_busy_thread_collects_only_samples_unless_they_have_garbage(
+    garbage: int, collections: int, no_collector, monkeypatch
+) -> None:
+    now_s, collect = 0.0, Mock(return_value=garbage)
+    monkeypatch.setattr(memory, "time", Mock(monotonic=lambda: now_s, thread_time=lambda: now_s))
+    monkeypatch.setattr(memory, "collect_young", collect)
+    young = memory.YoungGarbage()
+    for _ in range(90):
+        now_s += memory.HEARTBEAT_S
+        young.look(is_loading=False)
+    assert collect.call_count == collections

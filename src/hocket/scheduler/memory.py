@@ -1,8 +1,8 @@
 """Garbage collector and allocator settings, for a process that holds much and runs for months.
 
 A full collection stops a large replica for seconds, and finds next to nothing, since its records
-are in no cycles. So Python's own collections are off. Young objects are collected a few times a
-second, and those that survive are *frozen*, which hides them from later collections. A frozen
+are in no cycles. So Python's own collections are off. Young objects are collected by the
+clock, and those that survive are *frozen*, which hides them from later collections. A frozen
 object is still freed with its last reference. Only cycles are left behind, and a full collection
 finds those once the heap is much larger than the records explain.
 """
@@ -16,13 +16,15 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from hocket.scheduler.timeouts import COLLECT_EVERY_S, HEARTBEAT_S, TRIM_EVERY_S
+from hocket.scheduler.timeouts import COLLECT_EVERY_S, COLLECTION_S, HEARTBEAT_S, TRIM_EVERY_S
 
 logger = logging.getLogger(__name__)
 
 # At Python's 700, requests in flight outlive the young collections and bring on full ones.
 ALLOCATIONS_A_COLLECTION = 5_000
 MOST_UNFROZEN = 20_000  # objects, which take a few milliseconds to walk
+BUSY = 0.5  # of a core
+LITTLE_GARBAGE = 100  # objects in one collection
 BLOCKS_A_RECORD = 60  # of a replica's heap for each job or server; the state alone has 28
 LEAST_RECORDS = 20_000  # are allowed for, since requests in flight need room too
 SLACK = 1.5  # times the heap that the records explain, before a full collection
@@ -45,11 +47,12 @@ def tune_memory() -> None:
         _libc.mallopt(_M_MMAP_THRESHOLD, LARGEST_IN_HEAP_BYTES)
 
 
-def collect_young() -> None:
-    """It walks only what was made since the last call, and at most `MOST_UNFROZEN` more."""
-    gc.collect()
-    if len(gc.get_objects()) > MOST_UNFROZEN:
+def collect_young() -> int:
+    """It walks what was made since the last call, and little more. Returns what was garbage."""
+    began_s, found = time.thread_time(), gc.collect()
+    if time.thread_time() - began_s > COLLECTION_S or len(gc.get_objects()) > MOST_UNFROZEN:
         gc.freeze()
+    return found
 
 
 class Heap:
@@ -78,24 +81,41 @@ class Heap:
         return sys.getallocatedblocks() - self._empty_blocks
 
 
-async def pace_collector(is_loading: Callable[[], bool] = bool) -> NoReturn:
+class YoungGarbage:
     """Collects by the clock, and not by allocations, which come fastest to a replica that lags.
 
-    What is made in bulk while a replica loads its state is that state, and is frozen unseen.
+    What a busy thread makes is nearly all records, and to walk them would take a twentieth of its
+    time. So while a sample shows little garbage among them, the rest are frozen unseen.
     """
+
+    def __init__(self) -> None:
+        self._looked_s = self._collected_s = time.monotonic()
+        self._worked_s = self._young_since_s = time.thread_time()
+        self._is_scarce = True
+
+    def look(self, is_loading: bool) -> None:
+        """Call it at each heartbeat."""
+        at_s, worked_s = time.monotonic(), time.thread_time()
+        is_busy = worked_s - self._worked_s > BUSY * (at_s - self._looked_s)
+        is_due = at_s - self._collected_s > COLLECT_EVERY_S
+        self._looked_s, self._worked_s = at_s, worked_s
+        if is_busy and (is_loading or (self._is_scarce and not is_due)):
+            gc.freeze()
+        elif is_due or is_busy or worked_s - self._young_since_s > HEARTBEAT_S:
+            self._is_scarce, self._collected_s = collect_young() < LITTLE_GARBAGE, at_s
+        else:
+            return
+        self._young_since_s = time.thread_time()
+
+
+async def pace_collector(is_loading: Callable[[], bool] = bool) -> NoReturn:
     gc.disable()
     gc.freeze()
     try:
-        collected_s = time.monotonic()
+        young = YoungGarbage()
         while True:
             await asyncio.sleep(HEARTBEAT_S)
-            is_due = time.monotonic() - collected_s > COLLECT_EVERY_S
-            is_bulk = gc.get_count()[0] > MOST_UNFROZEN
-            if is_bulk and is_loading():
-                gc.freeze()
-            elif is_due or is_bulk:
-                collect_young()
-                collected_s = time.monotonic()
+            young.look(is_loading())
     finally:
         gc.unfreeze()
         gc.enable()

@@ -205,6 +205,7 @@ def apply(state: State, entry: Entry) -> Changes:
     _follow_up(state)
     if entry.void:
         bars.note(state, entry.void)
+    changes.unasked = changes.records
     for proposal in entry.proposals:
         changes.suspects = (proposal,)
         try:

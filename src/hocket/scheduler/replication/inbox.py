@@ -19,7 +19,7 @@ from hocket.scheduler.replication.waiting import Waiting
 from hocket.scheduler.timeouts import A_COMMAND_BYTE_S, ENTRY_NOISE_S, LEAST_A_BYTE_S, MOST_A_BYTE_S
 
 PEOPLE, DECISIONS, REPORTS = PARTIES = range(3)
-MOST_CORRECTION = 2.0  # by one entry, which something else may have made slow
+CORRECTIONS = 0.5, 8.0  # the least and the most by one entry, which something else may have slowed
 
 
 class _Head(Struct, array_like=True):
@@ -116,7 +116,7 @@ class Inbox:
         """The last batch took so long. Each kind is corrected by its share in what was expected."""
         expected_s = sum(self._expected_s.values())
         if expected_s and used_s and max(expected_s, used_s) > ENTRY_NOISE_S:
-            error = min(max(used_s / expected_s, 1 / MOST_CORRECTION), MOST_CORRECTION)
+            error = min(max(used_s / expected_s, CORRECTIONS[0]), CORRECTIONS[1])
             for kind, own_s in self._expected_s.items():
                 byte_s = self._byte_s[kind] * error ** (own_s / expected_s)
                 self._byte_s[kind] = min(max(byte_s, LEAST_A_BYTE_S), MOST_A_BYTE_S)

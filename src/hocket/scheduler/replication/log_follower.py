@@ -292,8 +292,7 @@ class LogFollower:
         self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - own_bytes)
         self._advanced.set()
         self._changed(changes)
-        records = max(len(changes.replaced) + len(changes.replaced_servers), changes.side_effects)
-        unasked = changes.side_effects / (1 + len(entry.proposals) + records)
+        unasked = changes.unasked / (1 + len(entry.proposals) + changes.records)
         self.commands_s = (self._thread_s() - began_s) * (1 - unasked)
 
     def _halt(self, failure: str) -> None:

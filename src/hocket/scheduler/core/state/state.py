@@ -60,6 +60,11 @@ class Changes:
     parts: dict[str, None] = field(default_factory=dict)  # of sets, that await a look
     side_effects: int = 0  # about how many jobs it changed that no command named
     suspects: tuple[Proposal, ...] = ()  # that are to blame, if it raises now
+    unasked: int = 0  # of `records`, those that the entry changed before its first command
+
+    @property
+    def records(self) -> int:
+        return len(self.replaced) + len(self.replaced_servers)
 
 
 @dataclass
