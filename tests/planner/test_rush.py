@@ -13,6 +13,7 @@ from hocket.planner.lending.sparing import Sparer
 from hocket.planner.packing import rush
 from hocket.planner.policies import make_planner
 from hocket.planner.queueing.promise import Promises
+from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver
 from tests.planner.test_lending_in_bulk import calls_until_rest, counting
 from tests.planner.test_loans import HOUR_S, lent
@@ -106,3 +107,28 @@ def test_fair_share_decides_who_gets_room_that_is_short(monkeypatch):
     in_a_rush = held()
     monkeypatch.setattr(rush, "LEAST_ROOM", 10**6)
     assert in_a_rush.total() == 1000 and in_a_rush["light"] >= held()["light"] - 10
+
+
+def test_a_higher_priority_that_the_calendar_shuts_out_stops_no_rush(monkeypatch):
+    site, repair = site_of(40), Reservation("repair", HOUR_S, 2 * HOUR_S, None, maintenance=True)
+    urgent = Request("urgent", 8, time_limit_s=10 * HOUR_S, priority=1)
+    work = counting(monkeypatch, (Promises, "to"))
+    site.tell(SiteView(calendar=(repair,)), queued(urgent), *owners(300, time_limit_s=600.0))
+    assert len(site.placements) == 300 and work["to"] <= 50
+
+
+def test_jobs_with_a_range_start_at_their_full_size(monkeypatch):
+    site, work = site_of(40), counting(monkeypatch, (Sparer, "place"))
+    site.tell(*borrowers(1000), *owners(100, (16,), min_accelerators=8, size_step=8))
+    assert [len(job.placement.servers) for job in site.planner.running.values()] == [2] * 100
+    assert work["place"] <= 40
+
+
+@known_bug("only jobs that fit in a rack start in bulk")
+def test_jobs_that_span_racks_are_not_searched_for_one_by_one(monkeypatch):
+    site, work = Driver(Cluster.regular(300, 2)), counting(monkeypatch, (Sparer, "place"))
+    site.tell(quota_of("default", 10**4), *borrowers(600), *owners(60, (32,)), after_s=1)
+    site.tell(after_s=100 * HOUR_S)
+    assert len(site.planner.running) == 60
+    with the_bug():
+        assert work["place"] <= 40

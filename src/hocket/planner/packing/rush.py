@@ -2,7 +2,7 @@
 
 Choosing the next job takes milliseconds, and each choice looks at the whole site. An array that
 takes thousands of servers back cannot wait for that. So once a call has made its usual starts, it
-goes on with the jobs of the highest priority that fit in a rack:
+goes on with the jobs of the highest priority that fit in a rack at their full size:
 
 - They take at most half of the room that the other jobs in the window could do without, and
   nothing that is promised to the first job or held for the head.
@@ -13,7 +13,7 @@ goes on with the jobs of the highest priority that fit in a rack:
 import math
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterator
-from itertools import islice
+from itertools import filterfalse, islice
 
 from hocket.model.job import Request
 from hocket.model.server_set import ServerSet
@@ -65,35 +65,35 @@ class Rush:
         slots, window = self._slots, self._window
         if not self._lines or len(self._promises.promised(self._queue)) > 1:
             return
-        priority = max(it.priority for it in self._lines.values())
+        foremost = [entry.request for entry in window.entries]
+        contenders = list(filterfalse(slots.is_shut_out, (*self._lines.values(), *foremost)))
+        priority = max((it.priority for it in contenders), default=0)
 
         def may_rush(job: Request) -> bool:
-            is_plain = not (job.min_accelerators or job.is_tentative or slots.is_choosy(job))
+            is_plain = not (job.is_tentative or slots.is_choosy(job))
             is_free = job.name not in have_rooms and not lacks_quota(job.tenant)
             is_small = job.accelerators <= slots.rack_size * slots.width
             is_in_turn = job.priority == priority and not slots.is_shut_out(job)
             return is_plain and is_free and is_small and is_in_turn
 
-        foremost = [entry.request for entry in window.entries]
         others = [job for job in foremost if not (may_rush(job) or slots.is_shut_out(job))]
         needed = sum(slots.servers_for(job.accelerators) for job in others)
         if (room := (slots.room - LEAST_ROOM - 2 * needed) // 2) <= 0:
             return
-        jobs = list(filter(may_rush, foremost))
-        jobs = list(islice(self._with_those_behind(jobs, foremost, may_rush), EFFORT))
+        is_alone = len(set(map(user_of, contenders))) == 1
+        jobs = list(islice(self._in_order(foremost, may_rush, is_alone), EFFORT))
         if len(jobs) >= LEAST_JOBS:
             yield from self._placed(jobs, room)
 
-    def _with_those_behind(
-        self, jobs: list[Request], foremost: list[Request], may_rush: Callable[[Request], bool]
+    def _in_order(
+        self, foremost: list[Request], may_rush: Callable[[Request], bool], is_alone: bool
     ) -> Iterator[Request]:
-        yield from jobs
+        """Those in the window, and then those behind. `is_alone`: one user has them all."""
+        yield from filter(may_rush, foremost)
         queue, slots, seen = self._queue, self._slots, {job.name for job in foremost}
         claimed = Counter[str]()
         for job in foremost:
             claimed[job.tenant] += job.accelerators
-        contenders = (it for it in (*self._lines.values(), *foremost) if not slots.is_shut_out(it))
-        is_alone = len(set(map(user_of, contenders))) == 1
         all_fit = queue.accelerators - self._window.beyond_quotas <= slots.room * slots.width
         turns = deque(
             (line, 0)
@@ -113,7 +113,7 @@ class Rush:
             turns.append((line, place + 1))
 
     def _placed(self, jobs: list[Request], room: int) -> Iterator[Choice]:
-        """Up to the first that finds no place, or could delay a job that it may not."""
+        """Up to the first that could delay a job that it may not. Some may find no rack."""
         slots, window, borrowers = self._slots, self._window, self._site.borrowers
         promise, held = self._selector.review(), self._selector.held_for_the_head()
         promises = [it for it in (promise, promise and window.above) if it]
@@ -125,7 +125,7 @@ class Rush:
             if len(taken) + entry.servers > most or self._effort >= EFFORT:
                 break
             if (candidate := self._place(entry, held, wanted)) is None:
-                break
+                continue
             servers, self._effort = candidate.servers.tolist(), self._effort + 1
             there = borrowers.jobs_in(borrowers.rows_on(servers).tolist())
             wide = [it for it in there if len(it.placement.servers) > 1]

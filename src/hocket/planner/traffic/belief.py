@@ -20,6 +20,7 @@ class Belief:
     rack_size: int
     lumpiness: float
     segment: int = 1
+    resized_from: "Belief | None" = None
 
     @property
     def likeliest(self) -> Matrix:
@@ -46,6 +47,8 @@ class Belief:
 
     @cached_property
     def graph(self) -> Graph:
+        if self.resized_from:
+            return self.resized_from.graph
         return self.likeliest.graph if self.is_sure else graph_of(self.chances)
 
     @cached_property
@@ -102,4 +105,4 @@ def shared_belief(
 @lru_cache(maxsize=1024)
 def resized_belief(belief: Belief, rack_size: int, lumpiness: float) -> Belief:
     """For another tier."""
-    return Belief(belief.chances, rack_size, lumpiness, belief.segment)
+    return Belief(belief.chances, rack_size, lumpiness, belief.segment, belief)

@@ -13,7 +13,7 @@ from typing import ClassVar, NamedTuple
 
 import numpy as np
 
-from hocket.model.mesh import Dimension, Mesh, group_edges, servers_in
+from hocket.model.mesh import Collective, Mesh, group_edges, servers_in
 from hocket.planner.compiled import Floats, Ints
 
 MOST_PEERS = 32  # all-to-all between more servers than this is not kept pair by pair
@@ -130,7 +130,7 @@ def matrix_of(mesh: Mesh) -> Matrix:
             even = dimension.share
             continue
         firsts = np.flatnonzero(np.arange(servers) // stride % dimension.size == 0)
-        one, other, part = _group(dimension)
+        one, other, part = _group(dimension.collective, dimension.size)
         source, destination = (np.add.outer(firsts, end * stride).ravel() for end in (one, other))
         parts.append((source, destination, np.tile(part * dimension.share, len(firsts))))
     source, destination, share = map(np.concatenate, zip(*parts, strict=True))
@@ -155,11 +155,11 @@ def _summed(servers: int, keys: Ints, shares: Floats, squares: Floats) -> Graph:
     return Graph(first, pairs % servers, share, square)
 
 
-def _group(dimension: Dimension) -> tuple[Ints, Ints, Floats]:
-    size = dimension.size
-    if dimension.collective == "all_to_all":  # a large group is stood for by a sample of its pairs
+@lru_cache(maxsize=16)  # the layouts that are guessed for one job share theirs
+def _group(collective: Collective, size: int) -> tuple[Ints, Ints, Floats]:
+    if collective == "all_to_all":  # a large group is stood for by a sample of its pairs
         hops = np.linspace(1, size - 1, min(size, MOST_PEERS) - 1).round().astype(np.int64)
         one = np.arange(size).repeat(len(hops))
         return one, (one + np.tile(hops, size)) % size, np.full(len(one), 1 / len(hops))
-    one, other, part = map(np.array, zip(*group_edges(dimension.collective, size), strict=True))
+    one, other, part = map(np.array, zip(*group_edges(collective, size), strict=True))
     return one, other, part
