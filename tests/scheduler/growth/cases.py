@@ -79,6 +79,15 @@ def restored(site: Site, then: c.Command) -> c.Command:
     return then
 
 
+def heard_again(site: Site, then: c.Command) -> c.Command:
+    restored(site, then)
+    for number, server in enumerate(site.state.servers):
+        tasks = (TaskStatus(task.job, task.attempt) for task in server.tasks)
+        site.do(status(site, *tasks, server=number, replaces=server.incarnation))
+    site.settle()
+    return then
+
+
 def status(site: Site, *tasks: TaskStatus, server: int = 0, **more) -> c.Reported:
     return c.Reported(server, 0, replace(Status("boot", "", f"host{server}", 9000, tasks), **more))
 
@@ -293,8 +302,8 @@ def of_the_site() -> dict[str, Case]:
         "a late bootstrap": lambda it: c.Bootstrap(it.state.ledger.cluster),
         "a late piece": lambda _: c.ClusterPiece(0, 2, b"late"),
         "a restore": lambda it: c.Restored(int(it.now_s)),
-        "trust keys": lambda it: restored(it, c.TrustKeys()),
-        "trust machines": lambda it: restored(it, c.TrustMachines()),
+        "trust keys": lambda it: heard_again(it, c.TrustKeys()),
+        "trust machines": lambda it: heard_again(it, c.TrustMachines()),
         "kept revocations": lambda it: restored(it, c.KeptRevocations(0, 1, 0)),
         "unlisted": lambda it: restored(it, c.Unlisted((len(it.state.servers),))),
         "keys at hand": lambda _: c.KeysAtHand(PUBLIC_KEYS.names),

@@ -24,7 +24,7 @@ class Site(Driver):
     """It validates nothing, since that would take as long as the site is large."""
 
     def __init__(self, racks: int) -> None:
-        super().__init__(Cluster.regular(racks, RACK))
+        super().__init__(Cluster.regular(racks, RACK, spines=4))
 
     def entry(self, *some: Command) -> Entry:
         proposals = tuple(Proposal(1, command) for command in some)

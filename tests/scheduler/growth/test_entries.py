@@ -16,7 +16,7 @@ FEW_RACKS, MANY_RACKS = 10, 100
 SLACK_LINES = 50
 
 # These count the sound servers of each rack, which takes 2 ms on the largest site.
-LINES_A_RACK = {"a sick server": 3, "a slow server": 12, "hash again": 3}
+LINES_A_RACK = {"a sick server": 3, "a slow server": 12, "hash again": 3, "leave a bad link": 6}
 
 KNOWN = {
     "a singleton": "it looks at each job of its user",
@@ -26,6 +26,7 @@ KNOWN = {
     "a pool's memory": "it judges every waiting job",
     "a restore": "it marks every server, and holds every waiting job",
     "keys at hand": "it looks at every held job",
+    "trust machines": "it looks at every job that the restore holds",
 }
 
 
