@@ -77,6 +77,16 @@ def test_booking_begins_once_the_owner_runs_and_is_bounded():
     assert most[0] == most[1]
 
 
+def test_upkeep_makes_way_for_an_owner_but_not_for_one_that_is_stuck():
+    site, _ = evicted()
+    assert not backlog.serves_a_wide_start(site.state)
+    leave(site)
+    assert backlog.serves_a_wide_start(site.state)
+    site.now_s += departures.WAIT_S
+    site.do()
+    assert site.state.ledger.departures and not backlog.serves_a_wide_start(site.state)
+
+
 def test_ends_that_nobody_awaits_are_bounded_too():
     most = []
     for site in LentSite(8), LentSite(80):

@@ -14,6 +14,11 @@ def is_due(state: State) -> bool:
     return bool(ledger.agenda or ledger.loan_review or state.evicting) or departures.are_due(state)
 
 
+def serves_a_wide_start(state: State) -> bool:
+    """Whether borrowers are being told, or ends wait for a start. Each lasts only seconds."""
+    return bool(state.evicting or (state.ledger.departures and not departures.are_due(state)))
+
+
 def work(state: State, is_election: bool) -> None:
     """Once, before an entry's commands. An election's may be a restore, which ends all claims."""
     if state.tally.position == (position := state.ledger.position):

@@ -24,6 +24,7 @@ from typing import Literal, NamedTuple
 from msgspec import MsgspecError
 
 from hocket.scheduler import timeouts
+from hocket.scheduler.core import backlog
 from hocket.scheduler.core.state.digest import Digester
 from hocket.scheduler.core.state.index_check import IndexCheck
 from hocket.scheduler.core.state.snapshot import Checksum, Image
@@ -44,7 +45,7 @@ MOST_STEPS_A_TURN = 50  # of the event loop
 
 Pace = Literal[
     "even",  # however long the loop's turns are, by taking more steps in each; not in a rush
-    "timely",  # even in a rush, and faster once the next digest is due
+    "timely",  # even in a rush, and faster once the next is due, unless a wide owner waits
     "spare",  # in the thread's spare time: for a first digest, unless a snapshot waits for it
 ]
 Verdict = Literal[
@@ -277,7 +278,8 @@ class Comparison:
                     steps = HURRY if earned < 2 else 1
                 else:
                     is_late = pace != "even" and self._due
-                    steps = min(MOST_STEPS_A_TURN, earned * (HURRY if is_late else 1))
+                    hurries = is_late and not backlog.serves_a_wide_start(follower.state)
+                    steps = min(MOST_STEPS_A_TURN, earned * (HURRY if hurries else 1))
 
     async def _compare(self, entry: tuple[int, int], digest: int) -> Verdict:
         peers = self._peers
