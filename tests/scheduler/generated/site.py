@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.scheduler.core.calendar import upkeep
-from hocket.scheduler.core.jobs import admission, agenda
+from hocket.scheduler.core.jobs import admission, agenda, arrays, readings
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import array_index
 from hocket.scheduler.core.state.commands import Decided, MakeWay, MendReservation
@@ -46,6 +46,8 @@ def shrink_bounds(patch):
     patch.setattr(admission, "KEPT_KEYS", 80)
     patch.setattr(array_index, "ROOM_KEPT", 1)
     patch.setattr(agenda, "STEPS_AN_ENTRY", 3)
+    patch.setattr(arrays, "STOPPED_A_STEP", 1)
+    patch.setattr(readings, "JOBS_AN_ENTRY", 1)
 
 
 def _in_the_way(state):
