@@ -136,6 +136,21 @@ def test_named_jobs_are_cancelled_followers_first_and_the_caller_last(client, co
     assert asked == [follower, first, running, own]
 
 
+def test_many_named_jobs_are_ordered_from_one_list(client, commands, monkeypatch):
+    monkeypatch.setattr("hocket.slurm.control.MOST_ASKED_ALONE", 1)
+    running = printed("sbatch --parsable --wrap 'exec sleep 600'")
+    first = printed("sbatch --parsable --hold --wrap true")
+    array = printed(f"sbatch --parsable -d afterany:{first} --array=1-3 --wrap true")
+    last = printed(f"sbatch --parsable -d afterany:{array} --wrap true")
+    eventually(lambda: client.status(running).state == "running")
+    with (
+        patch.object(Client, "status", autospec=True, side_effect=Client.status) as status,
+        cancellations() as asked,
+    ):
+        assert scancel([running, first, last, array]) == 0
+    assert asked == [last, array, first, running] and status.call_count == 1
+
+
 def test_another_user_s_number_spoils_only_itself(client, commands):
     line = "sbatch --parsable --hold --wrap true"
     jobs = [printed(line), printed(f"HOCKET_USER=admin {line}"), printed(line)]
