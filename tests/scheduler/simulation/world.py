@@ -122,7 +122,7 @@ class World:
         timeline.run_until(FAULTS_S + self.healing_s)
         while self.checks.truth.active_bytes and timeline.now_s < FAULTS_S + HEALED_WITHIN_S:
             timeline.run_until(timeline.now_s + 5.0)
-        if self._stops:  # until nothing is set aside
+        if self._stops or self.checks.truth.set_aside:  # until nothing is set aside
             timeline.run_until(timeline.now_s + self._set_aside_for_s())
         timeline.run_until(timeline.now_s + 5.0)
         for _ in range(10):  # a further entry may be written meanwhile
