@@ -37,8 +37,7 @@ def _interned_spec(spec: JobSpec) -> JobSpec:
     words = [_first_word(it) if len(it) <= LONGEST_WORD else it for it in spec.command]
     force_setattr(own, "command", tuple(words))
     force_setattr(own, "tenant", _first_word(spec.tenant))
-    if spec.env:
-        force_setattr(own, "env", {name: _shared(it) for name, it in spec.env.items()})
+    force_setattr(own, "env", {name: _shared(it) for name, it in spec.env.items()})
     if spec.login_env:
         force_setattr(own, "login_env", {name: _shared(it) for name, it in spec.login_env.items()})
     if spec.workdir:
