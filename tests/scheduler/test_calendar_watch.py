@@ -1,5 +1,6 @@
 """Real replicas on simulated time clear a site of more borrowers than one batch holds."""
 
+import asyncio
 from contextlib import closing
 
 import pytest
@@ -8,7 +9,7 @@ from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.relays import RelayAddress
 from hocket.model.spec import JobSpec
-from hocket.scheduler import calendar_watch
+from hocket.scheduler import calendar_watch, timeouts
 from hocket.scheduler.core import machine
 from hocket.scheduler.core.calendar import approaches, upkeep
 from hocket.scheduler.core.state import commands
@@ -64,3 +65,25 @@ def test_all_are_told_in_time_though_the_usual_notice_is_too_short(monkeypatch, 
         assert not other.replica.state.count("running")
     assert max(map(len, by_entry.values())) <= BATCH * calendar_watch.MOST_BATCHES
     assert sum(map(len, by_entry.values())) == BORROWERS
+
+
+def test_a_search_sits_out_a_rush_but_not_for_ever():
+    taken = []
+
+    def steps():
+        for step in range(10 * calendar_watch.STEPS_A_TURN):
+            taken.append(step)
+            yield
+
+    async def search():
+        loop = asyncio.get_running_loop()
+        loop.time = lambda: 0.0
+        task = asyncio.create_task(calendar_watch.in_turns(steps(), lambda: True))
+        for _ in range(100):
+            await asyncio.sleep(0)
+        assert len(taken) == calendar_watch.STEPS_A_TURN
+        loop.time = lambda: timeouts.RUSH_SAT_OUT_S + 1
+        await task
+
+    asyncio.run(search())
+    assert len(taken) == 10 * calendar_watch.STEPS_A_TURN

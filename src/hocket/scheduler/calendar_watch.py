@@ -18,7 +18,7 @@ from hocket.scheduler.core.state.commands import MakeWay
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
-from hocket.scheduler.timeouts import MAKE_WAY_EVERY_S, REQUEST_S, now_s
+from hocket.scheduler.timeouts import MAKE_WAY_EVERY_S, REQUEST_S, RUSH_SAT_OUT_S, now_s, until
 from hocket.scheduler.turns import next_slice
 
 MOST_BATCHES = 8  # on their way
@@ -27,7 +27,8 @@ STEPS_A_TURN = 8  # of about 3 ms
 Answer = TypeVar("Answer")
 
 
-async def in_turns(steps: Steps[Answer]) -> Answer:
+async def in_turns(steps: Steps[Answer], is_rushed: Callable[[], bool] = bool) -> Answer:
+    latest_s = now_s() + RUSH_SAT_OUT_S
     with closing(steps):
         while True:
             try:
@@ -36,6 +37,7 @@ async def in_turns(steps: Steps[Answer]) -> Answer:
             except StopIteration as end:
                 answer: Answer = end.value
                 return answer
+            await until(lambda: not is_rushed(), latest_s - now_s())
             await next_slice()
 
 
@@ -46,9 +48,11 @@ class CalendarWatch:
         proposals: Proposals,
         leads: Callable[[], bool],
         agreed_date_s: Callable[[], float],
+        is_rushed: Callable[[], bool] = bool,
     ) -> None:
         self._log_follower, self._proposals = log_follower, proposals
         self._leads, self._agreed_date_s = leads, agreed_date_s
+        self._is_rushed = is_rushed
         self._approaches, self._mender = Approaches(), Mender()
         self._batches = 0  # on their way
 
@@ -88,5 +92,6 @@ class CalendarWatch:
         while True:
             await asyncio.sleep(LOOK_S)
             if self._leads():
-                for command in await in_turns(self._mender.search(self._log_follower.state)):
+                search = self._mender.search(self._log_follower.state)
+                for command in await in_turns(search, self._is_rushed):
                     await self._proposals.propose(command, REQUEST_S)

@@ -112,8 +112,11 @@ class Site:
         self.sent, self.applied = Counter(), Counter()
         self.arriving, self.later, self._pending = [], [], []
         asyncio.get_running_loop().time = lambda: self.now_s
+        self.rush = SimpleNamespace(is_on=False, note=lambda *_: None)
         follower = SimpleNamespace(state=self.state, failure="")
-        self.sessions = Sessions(0, follower, self, SimpleNamespace(loss={}.get), Mock(), float)
+        self.sessions = Sessions(
+            0, follower, self, SimpleNamespace(loss={}.get), Mock(), float, rush=self.rush
+        )
         self.relays = Mock(addresses=[RelayAddress("here")] * relays, links={})
         self.collectors = SimpleNamespace(relays={})
         self.do(commands.Bootstrap(Cluster.regular(servers // 16, 16)))

@@ -4,12 +4,16 @@ import asyncio
 import zlib
 from unittest.mock import patch
 
+import pytest
+
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
+from hocket.scheduler.agents import reporter
 from hocket.scheduler.agents.fan_out import WORK_A_TURN
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.timeouts import RUSH_SAT_OUT_S
 from tests.scheduler.agents.relayed_site import WHOLE, Site
 from tests.scheduler.growth.work import work_of
 
@@ -110,6 +114,59 @@ async def test_a_wide_jobs_bulky_spec_is_not_encoded_for_each_server():
         return checksum.call_count
 
     assert await encodings(320) == await encodings(32)
+
+
+@in_a_loop
+@patch.object(reporter, "STEPS_AT_ONCE", 16)
+async def test_a_tasks_start_alone_makes_no_orders():
+    site = await Site(64).boot()
+    job = site.submit(JobSpec(("train",), 8 * 64))
+    with patch("hocket.scheduler.agents.sessions.desired", wraps=desired) as made:
+        site.do(site.decision([job], 64))
+        await site.settle()
+    assert site.state.jobs[job].state == "running" and site.applied["Progressed"] > 4
+    assert made.call_count == 3 * 64, "stand by, begin, and all have begun"
+
+
+async def ended_in_a_rush():
+    site = await Site(64).boot()
+    job = site.submit(JobSpec(("train",), 8 * 64))
+    site.do(site.decision([job], 64))
+    await site.settle()
+    site.rush.is_on = True
+    site.do(commands.Cancel(job, "alice"))
+    await site.settle()
+    site.sessions.sweep()
+    before = orders_heard(site)
+    await site.let_go()
+    site.sessions.sweep()
+    await site.settle()
+    assert site.state.jobs[job].is_finished and orders_heard(site) == before
+    return site, before
+
+
+@in_a_loop
+async def test_in_a_rush_a_server_forgets_an_ended_task_with_its_next_launch():
+    site, before = await ended_in_a_rush()
+    site.do(site.decision([job := site.submit(JobSpec(("train",), 8 * 64))], 64))
+    await site.settle()
+    site.rush.is_on = False
+    site.sessions.sweep()
+    await site.settle()
+    assert site.state.jobs[job].state == "running" and orders_heard(site) == before + 3 * 64
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_or_else_once_the_rush_is_over_or_has_lasted_too_long(goes_on):
+    async def story():
+        site, _ = await ended_in_a_rush()
+        site.rush.is_on = goes_on
+        site.now_s += RUSH_SAT_OUT_S * goes_on
+        site.sessions.sweep()
+        await site.settle()
+        assert not any(host.agent.launches for host in site.hosts)
+
+    asyncio.run(story())
 
 
 @in_a_loop

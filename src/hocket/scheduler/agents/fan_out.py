@@ -1,6 +1,7 @@
 """Visits many servers a slice at a time, so that heartbeats and requests go on in between."""
 
 import asyncio
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
@@ -50,3 +51,17 @@ class FanOut:
         finally:
             self._is_scheduled = False
             self._schedule()
+
+
+class AfterTheRush:
+    """Visits that nobody awaits, and that the rush itself often makes needless."""
+
+    def __init__(self, visit: Callable[[int], int], longest_s: float) -> None:
+        self.servers: set[int] = set()
+        self._fan_out, self._longest_s = FanOut(visit), longest_s
+        self._clear_s = -math.inf  # when none last waited
+
+    def sweep(self, is_rushed: bool, now_s: float) -> None:
+        if not is_rushed or now_s >= self._clear_s + self._longest_s:
+            servers, self.servers, self._clear_s = self.servers, set(), now_s
+            self._fan_out.add(servers)

@@ -180,9 +180,10 @@ def _has_ended(old: Job | None, new: Job) -> bool:
 def _server_views(servers: list[_ServerChange]) -> Iterator[ServerView | None]:
     alike = defaultdict[ServerView, list[int]](list)
     for number, old, new in servers:
-        view = views.server_view(new)
-        if view != (views.server_view(old) if old else _UNTOLD_SERVER):
-            alike[view].append(number)
+        if not old or replace(old, tasks=new.tasks, departed=new.departed) != new:
+            view = views.server_view(new)
+            if view != (views.server_view(old) if old else _UNTOLD_SERVER):
+                alike[view].append(number)
         yield None
     for view, numbers in alike.items():
         for at in range(0, len(numbers), SERVERS_A_VIEW):

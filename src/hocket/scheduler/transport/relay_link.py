@@ -29,6 +29,10 @@ class _RelayedAgent(ServedAgent):
         super().__init__(link.replica, link.authenticator)
         self._link, self._stream = link, stream
 
+    def is_admitted(self) -> bool:
+        """The link has just asked whether the replica is ready, for its whole batch."""
+        return self._authenticator.admits(self._credential, self._replica.clock())
+
     def share(self, shares: dict[str, Share]) -> None:
         self._link.put(items.Shares(self._stream, shares))
 

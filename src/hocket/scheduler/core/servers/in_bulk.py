@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from hocket.model.messages import Status, TaskStatus
 from hocket.scheduler.core.attempts import departures, measuring, standby
-from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.servers import launches, presence
 from hocket.scheduler.core.state.commands import Attached, Progressed, Refused, Steps
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
@@ -100,7 +100,8 @@ def _note_reports(state: State, command: Progressed, steps: Steps) -> None:
     paired = zip(_tasks(state, command, steps), steps.reports, steps.servers, strict=False)
     reports = [(task, it, number) for task, it, number in paired if task]
     reports = departures.take(state, reports, command.held_s, steps.loss)
-    state.changes.servers.update(number for *_, number in reports)
+    if launches.may_differ_once_begun(state, state.jobs[steps.job]):
+        state.changes.servers.update(number for *_, number in reports)
     held_s, servers = command.held_s, state.servers
     times = [
         (task, measuring.reported(state, task, it.seen, it.held_s + held_s, servers[number]))

@@ -68,6 +68,12 @@ def launch_of(state: State, task: Task, keys: Keys) -> Launch:
     )
 
 
+def may_differ_once_begun(state: State, job: Job) -> bool:
+    """Whether a task's own start can change its launch."""
+    orders = orders_of(job)
+    return orders.too_late or orders.command_ended or bool(elements.lacking_key(state, job))
+
+
 def _common(state: State, task: Task, keys: Keys) -> _Common:
     global _made
     if _made.after is not state.changes or _made.keys is not keys:

@@ -136,7 +136,10 @@ def has_news(state: State, server: Server, replica: int, status: Status) -> bool
 
 
 def has_progressed(state: State, task: Task, seen: TaskStatus) -> bool:
-    report = state.jobs[task.job], task.node_rank, seen
+    row = (job := state.jobs[task.job]).latest.rows[task.node_rank]
+    if seen.exit or not row.started:
+        return True
+    report = job, task.node_rank, seen
     if (
         stop_proposals.has_news(*report)
         or save_advice.has_news(*report)
@@ -144,12 +147,10 @@ def has_progressed(state: State, task: Task, seen: TaskStatus) -> bool:
         or task_warnings.has_news(*report)
     ):
         return True
-    row = state.row_of(task)
     if seen.limit_version > row.limit_version or (seen.success and not row.success):
         return True
     has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
-    is_first_to_loop = seen.looped and not state.jobs[task.job].latest.looped
-    return bool(seen.exit) or not row.started or has_changed or is_first_to_loop
+    return has_changed or (seen.looped and not job.latest.looped)
 
 
 def is_accepted(state: State, command: Reported) -> bool:
