@@ -38,12 +38,16 @@ def _plan() -> None:
         servers = list(itertools.islice(order, self.cluster.servers_for(request.accelerators)))
         return servers if servers[-1] < self.cluster.servers else usual(self, request)
 
-    def lend(self: Lender, jobs: list[Request], vacancies: Any) -> Any:
+    def lend(self: Lender, jobs: list[Request], *given: Any) -> Any:
         for request in jobs:
-            if job := self._join(request, vacant := vacancies.but(self._closed_to(request))):
+            if len(given) == 2:  # as release 0.5 calls it
+                is_offered, room = given[0], given[1] * ~given[0]
+            else:
+                is_offered = (room := given[0].but(self._closed_to(request))).is_offered
+            if job := self._join(request, room):
                 return job
             wanted = self._slots.servers_for(request.accelerators)
-            if len(servers := vacant.is_offered.nonzero()[0][-wanted:].tolist()) == wanted:
+            if len(servers := is_offered.nonzero()[0][-wanted:].tolist()) == wanted:
                 return self._start(request, servers)
         return None
 
