@@ -12,7 +12,9 @@ from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Placement
-from hocket.model.planning import JobView, ServerView, SiteView, Start, UsageCounted
+from hocket.model.planning import JobView, ServerView, SiteView, Standing, Start, UsageCounted
+from hocket.planner.cpu import pool as cpu
+from hocket.planner.cpu.room import Room
 from hocket.planner.policies import make_planner, phased
 from hocket.planner.policies.phased import Phased
 from hocket.planner.queueing import kinds, queue
@@ -238,3 +240,43 @@ def test_only_an_entry_whose_servers_have_changed_is_numbered_anew(monkeypatch):
     entries[3:5] = replace(entries[3], end_s=3 * HOUR), replace(entries[4], servers="90")
     planner.tell(SiteView(calendar=tuple(entries)))
     assert set(numbered) == {"4"}
+
+
+def test_of_jobs_that_wait_for_a_quota_only_each_users_first_is_looked_at():
+    pool = next(iter(shared_site(50).trainings._pools.values())).planner
+    assert sorted(int(job.user) for job in pool.in_order(1.0)) == list(range(50))
+
+
+def test_a_rolling_maintenance_does_not_multiply_the_front():
+    limits_s = random.Random(0).sample(range(2, 62), 60)
+    planner = site_with(busy(n, time_limit_s=it * HOUR) for n, it in enumerate(limits_s))
+    entries = (Reservation(str(n), n * HOUR, 99 * HOUR, str(n)) for n in range(1, 64))
+    steps_of_rounds(planner, 1.0, SiteView(calendar=tuple(entries)))
+    front = [job.time_limit_s / HOUR for job in planner.trainings.queue.front(30)]
+    assert len(front) < 12 and front[:4] == limits_s[:4]
+    assert all(min(limits_s[:count]) in front for count in range(1, 60))
+
+
+def test_cpu_jobs_that_fit_nowhere_are_tried_a_few_in_each_round(monkeypatch):
+    monkeypatch.setattr(cpu, "EFFORT", 10)
+    planner, tried, honest = site_with([]), [], Room.find
+    monkeypatch.setattr(Room, "find", lambda *given: tried.append(0) or honest(*given))
+    name = planner.trainings.cluster.server_name
+    for n in range(100):
+        excluding = {"exclude": f"{name(n)},{name((n + 1) % 100)}", "user": str(n)}
+        planner.tell(queued(busy(n, accelerators=0, servers=99, **excluding)))
+    planner.tell(queued(busy(100, accelerators=0)))
+    rounds = []
+    while not rounds or planner.busy:
+        tried.clear()
+        rounds.append(started(planner.decide(1.0)))
+        assert len(tried) <= 12 and len(rounds) < 50
+    assert [job for own in rounds for job in own] == ["101"]
+
+
+def test_a_higher_priority_is_not_hidden_by_its_users_overdue_job():
+    planner = shared_site(5)
+    steps_of_rounds(planner, 2 * HOUR)
+    urgent = busy(99, tenant="team0", user="0", priority=1)
+    decisions = steps_of_rounds(planner, 2 * HOUR + 1, queued(urgent))[1]
+    assert decisions == [Standing(urgent.name, next_s=2 * HOUR + 1)]

@@ -24,7 +24,7 @@ class ServerSet(Struct, frozen=True, array_like=True, gc=False, cache_hash=True)
         return bool(self.mask or self.few)
 
     def __len__(self) -> int:
-        return _count(self.mask) + sum(1 for _ in filterfalse(self._is_masked, self.few))
+        return count_of(self.mask) + sum(1 for _ in filterfalse(self._is_masked, self.few))
 
     def __contains__(self, server: object) -> bool:
         return server in self.few or self._is_masked(server)  # type: ignore[arg-type]
@@ -80,5 +80,5 @@ def shared(mask: bytes) -> bytes:
 
 
 @lru_cache(MASKS_KEPT)
-def _count(mask: bytes) -> int:
+def count_of(mask: bytes) -> int:
     return int.from_bytes(mask, "little").bit_count()

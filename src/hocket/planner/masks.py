@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from hocket.model import fit
 from hocket.model.fleet import EXCLUSIONS_KEPT, SETS_KEPT
+from hocket.model.hostlist import MOST_EXCLUDED
 from hocket.model.server_set import NONE, ServerSet, joined, shared
 
 ARRAYS_KEPT = 32  # each may take a megabyte
@@ -62,9 +63,16 @@ def as_array(servers: ServerSet | frozenset[int]) -> Numbers:
     return np.append(in_mask, _listed(servers.few)) if servers.few else in_mask
 
 
-@lru_cache(EXCLUSIONS_KEPT)
 def _listed(servers: frozenset[int]) -> Numbers:
+    return _short(servers) if len(servers) <= MOST_EXCLUDED else _long(servers)
+
+
+@lru_cache(EXCLUSIONS_KEPT)
+def _short(servers: frozenset[int]) -> Numbers:
     return np.fromiter(servers, np.int64)
+
+
+_long = lru_cache(ARRAYS_KEPT)(_short.__wrapped__)
 
 
 @lru_cache(ARRAYS_KEPT)

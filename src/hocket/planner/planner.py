@@ -38,7 +38,7 @@ from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.contenders import contenders
 from hocket.planner.queueing.kinds import Kinds
 from hocket.planner.queueing.promise import Promises
-from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
+from hocket.planner.queueing.queue import LONGEST_FRONT, Queue, User
 from hocket.planner.queueing.quotas import End, InLine, QuotaLine, counted_on_s, end_of
 from hocket.planner.slots import Slots, whole_segments
 
@@ -409,6 +409,31 @@ class Planner(ABC):
 
     def _quota_left(self, tenant: str) -> float:
         return self._quotas.get(tenant, math.inf) - self.held[tenant]
+
+    def _site_quotas_left(self) -> dict[str, int]:
+        held = [pool.held for pool in self._pools]
+        return {it: most - sum(own[it] for own in held) for it, most in self.site_quotas.items()}
+
+    def _within_reach(self, front: Iterable[Request], lowest: float) -> Iterator[Request]:
+        """Without the jobs that are too large for what is left of a quota, and bear on no other.
+
+        Each user's first such job stays, since it holds back later ones and has a maximum wait. So
+        do those that could take quota from running jobs of the `lowest` priority.
+        """
+        left, slots = self._site_quotas_left(), self.slots
+        waiting: dict[User, int] = {}  # that job's priority; those that are overdue come early
+        for job in front:
+            is_over = job.fewest > left.get(job.tenant, math.inf)
+            if not is_over or job.priority > lowest or job.reserved:
+                yield job
+            elif job.priority > waiting.get(user := (job.tenant, job.user), -math.inf):
+                yield job
+                if (
+                    self._quota_could_hold(job)
+                    and self._could_fit(job)
+                    and not slots.is_choosy(job)
+                ):
+                    waiting[user] = job.priority
 
     def _after_the_promised(self, front: Iterable[Request], now_s: float) -> list[Request]:
         """Those that could fit. Within a priority, one that has been first stays ahead."""

@@ -61,7 +61,7 @@ class CpuPlanner:
 
     @property
     def busy(self) -> bool:
-        return any(it.queue and (it.is_due or it.queue.is_behind) for it in self._pools.values())
+        return any(pool.busy for pool in self._pools.values())
 
     def has(self, name: str) -> bool:
         return name in self._requests and not self._requests[name].accelerators

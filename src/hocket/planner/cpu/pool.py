@@ -36,19 +36,22 @@ from hocket.model.planning import (
 )
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
+from hocket.model.server_set import ServerSet
 from hocket.model.usage import cores_of
 from hocket.planner.cpu.holder import Holder
 from hocket.planner.cpu.loans import Loans
 from hocket.planner.cpu.reach import islands_by_server
 from hocket.planner.cpu.room import BLOCK, Kind, Room, kind_of
+from hocket.planner.masks import all_of
 from hocket.planner.queueing.calendar import Calendar, OwnEntries
 from hocket.planner.queueing.fair_share import ADVANCE_S
 from hocket.planner.queueing.kinds import Kinds
-from hocket.planner.queueing.queue import Line, Queue, User, user_of
+from hocket.planner.queueing.queue import Line, Queue, User, own_masks, user_of
 
 DEPTH = 32  # jobs of each line that are considered
 CONSIDERED = 256  # in all, but at least one from each line
 STARTS_A_CALL = 32
+EFFORT = 1000  # of one call, see `Room.effort`: about a quarter of a second
 REVIEW_S = 1.0  # between searches of the whole pool for servers to keep
 REVIEWED = 16  # kinds of job, for the first that trainings leave room for
 
@@ -57,9 +60,9 @@ class _Queue(Queue):
     def line_of(self, request: Request) -> Line:
         """Each size has its own, or jobs that cannot fit would hide one that can."""
         whose = request.owner if request.exclude or request.avoid else ""
-        bars = request.closed, request.reserved, request.needs_runtime
-        rest = kind_of(request), whose, bars, len(request.beside)
-        return request.priority, request.servers, rest
+        closed, within = own_masks(request)
+        rest = kind_of(request), whose, within, request.needs_runtime, len(request.beside)
+        return request.priority, request.servers, rest, closed
 
 
 @dataclass(eq=False, slots=True)
@@ -93,8 +96,14 @@ class CpuPool:
         self._next_s: dict[str, float] = {}  # by job, since when it has been its user's next
         self._keepers: dict[str | None, _Keeper] = {}  # by reservation
         self._sought_s: dict[str | None, float] = {}  # likewise, if one was sought just now
+        self._failed = set[object]()  # likenesses, while it takes several calls to try all
+        self._may_fit_now = False  # those, since something has changed meanwhile
         self._evicted_s = -math.inf  # when borrowers were last looked through
         self._evictions_are_put_off = False
+
+    @property
+    def busy(self) -> bool:
+        return bool(self.queue and (self.is_due or self._failed or self.queue.is_behind))
 
     def add_servers(self, cluster: Cluster, servers: list[int], usable: bool) -> None:
         for server in servers:
@@ -204,7 +213,9 @@ class CpuPool:
             if _reservation(keeper.request) != reservation:
                 del self._keepers[reservation]
         stale = [it.request for it in self._keepers.values() if now_s >= it.chosen_s + REVIEW_S]
-        is_due, self.is_due = self.is_due or stale or self._evictions_are_put_off, False
+        failed, self._failed = self._failed, set()
+        self._may_fit_now = bool(failed) and (self._may_fit_now or self.is_due)
+        is_due, self.is_due = self.is_due or failed or stale or self._evictions_are_put_off, False
         if not (is_due and len(self.queue)):
             return []
         self._update_room()
@@ -213,9 +224,17 @@ class CpuPool:
         self._evictions_are_put_off = False
         starts, stops = list[Start](), list[Stop]()
         passed, unheard = set[object](), list[Request]()  # the latter may yet keep servers
+        most_effort = self._room.effort + EFFORT
         for request in self._in_order(now_s):
-            if self._likeness(request, now_s) in passed or self._is_shut_out(request):
+            if (likeness := self._likeness(request, now_s)) in passed or self._is_shut_out(request):
                 continue
+            if likeness in failed:
+                passed.add(likeness)
+                unheard.append(request)
+                continue
+            if self._room.effort >= most_effort:
+                self._failed = failed | passed
+                break
             if (found := self._find(request, now_s)) and unheard:
                 self._keep_for_one_of(unheard, now_s)
                 found, unheard = self._find(request, now_s), []
@@ -228,6 +247,7 @@ class CpuPool:
             starts.append(replace(first, others=tuple(others)))
             if len(starts) == STARTS_A_CALL:
                 break
+        self.is_due |= self._may_fit_now and not self._failed
         return [*starts, *stops, *self._note_next(now_s)]
 
     def _catch_up(self, now_s: float) -> None:
@@ -329,7 +349,8 @@ class CpuPool:
         self._uncounted = {}
 
     def _never(self, request: Request) -> list[Collection[int]]:
-        excluded = fit.barred(request, self._scene, "names", "equipment")
+        named = ServerSet(few=fit.barred(request, self._scene, "names"))
+        excluded = named | all_of(fit.bars(request, self._scene, "equipment"))
         if not request.avoid:
             return [excluded, request.closed]
         avoided = excluded.union(self._own[n] for n in request.avoid if n in self._own)

@@ -9,14 +9,14 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
-from itertools import chain, takewhile
+from itertools import chain, filterfalse, takewhile
 
 import numpy as np
 from numpy.typing import NDArray
 
 from hocket.model.job import Request
 from hocket.model.resources import SEATS, Amount, ServerSize
-from hocket.model.server_set import NONE, ServerSet
+from hocket.model.server_set import NONE, ServerSet, joined
 from hocket.planner.masks import flags_of
 
 BLOCK = 1024
@@ -74,6 +74,7 @@ class Room:
         self._released: dict[int, int] = {}  # by block, oldest first
         self._missed: dict[Kind, int] = {}
         self._next_block = 0
+        self.effort = 0  # ever, in blocks whose servers were looked through
 
     def add_servers(self, count: int, usable: bool) -> None:
         whole, margin = (
@@ -153,11 +154,12 @@ class Room:
     def find(self, request: Request, barred: Barred) -> list[int] | None:
         """Servers on which it could start now."""
         found = _Found(list)
-        kind, fits_somewhere = kind_of(request), False
+        kind, fits_somewhere, is_open = kind_of(request), False, self._unmasked(barred)
         for number in self._blocks_to_try(kind):
             if self._has_room(number, kind):
                 fits_somewhere = True
-                if servers := self._fill(found, self._fitting(request, number), request, barred):
+                fitting = self._fitting(request, number, is_open)
+                if servers := self._fill(found, fitting, request, barred):
                     self._next_block = number + 1
                     return sorted(servers)
         if len(self._missed) >= KINDS_KEPT:
@@ -169,7 +171,7 @@ class Room:
     def nearest(self, request: Request, barred: Barred, kept: Collection[int]) -> list[int] | None:
         """Servers that would hold it once the fewest CPU jobs have gone. `kept` come first."""
         needs, keeps_to_margin = self._needs(kind_of(request), 0, slice(None))
-        could = self._usable & (self._beside_trainings >= needs).all(axis=0)
+        could = self._unmasked(barred) & (self._beside_trainings >= needs).all(axis=0)
         for size, index in self._sizes.items():
             if not (request.may_run_again or size.fits_margin(_need(size, kind_of(request), 0)[0])):
                 could &= self._size_of != index
@@ -181,16 +183,23 @@ class Room:
         in_order = able[np.argsort(lack.max(axis=0)[able], kind="stable")]
         return self._fill(_Found(list), map(int, in_order), request, barred)
 
+    def _unmasked(self, barred: Barred) -> NDArray[np.bool_]:
+        """The usable servers that are in none of the masks, so that few others are tried."""
+        mask = joined(*(each.mask for each in barred if isinstance(each, ServerSet)))
+        return self._usable & ~flags_of(ServerSet(mask), len(self._usable))
+
     def _fill(
         self, found: _Found, servers: Iterable[int], job: Request, barred: Barred
     ) -> list[int] | None:
-        """Adds servers until one island has enough, and returns those."""
+        """Adds servers, which are `_unmasked`, until one island has enough, and returns those."""
+        lists = [it.few if isinstance(it, ServerSet) else it for it in barred]
+        for each in filter(None, lists):
+            servers = filterfalse(each.__contains__, servers)
         for server in servers:
-            if not any(server in each for each in barred):
-                for island in self.islands[server] if self.islands else (0,):
-                    found[island].append(server)
-                    if len(found[island]) == job.servers:
-                        return found[island]
+            for island in self.islands[server] if self.islands else (0,):
+                found[island].append(server)
+                if len(found[island]) == job.servers:
+                    return found[island]
         return None
 
     def _within_margin(self, free: Numbers, at: slice) -> Numbers:
@@ -232,16 +241,19 @@ class Room:
             if (own := is_open & (self._size_of[at] == index)).any()
         ]
 
-    def _fitting(self, request: Request, number: int) -> list[int]:
+    def _fitting(self, request: Request, number: int, is_open: NDArray[np.bool_]) -> list[int]:
         """Of one block, best first: within the margin, then beside a training, then the fullest.
 
         The last server comes first among equals, since trainings are placed from the other end.
         """
         at = slice(number * BLOCK, (number + 1) * BLOCK)
+        if not is_open[at].any():
+            return []
+        self.effort += 1
         needs, keeps_to_margin = self._needs(kind_of(request), 0, at)
         free = self._beside_trainings[:, at] - self._taken[:, at]
         fits = np.where(keeps_to_margin, self._within_margin(free, at), free) >= needs
-        (able,) = np.nonzero(self._usable[at] & fits.all(axis=0))
+        (able,) = np.nonzero(is_open[at] & fits.all(axis=0))
         size_of = self._size_of[at][able]
         margins = np.array([size.margin for size in self._sizes]).T[:, size_of]
         wholes = np.array([size.whole.cores for size in self._sizes])[size_of]

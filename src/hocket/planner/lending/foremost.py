@@ -24,9 +24,9 @@ class BorrowersQueue(Queue):
         return request
 
     def _line_by(self, marks: Marks, request: Request) -> Line:
-        priority, size, rest = self.line_of(request)
+        priority, size, rest, _ = self.line_of(request)
         bars = marks.closed, len(marks.too_small), int(request.grace_s).bit_length()
-        return priority, size, (rest, bars)
+        return priority, size, (rest, bars), b""
 
 
 class Foremost:

@@ -45,6 +45,7 @@ class FairShare:
         self._site = UsageCounted(False, math.inf, math.inf, {}, {})
         self._held: Counter[User] = Counter()
         self._weights: dict[User, float] = {}
+        self._charged_s: tuple[dict[User, float], dict[str, float]] | None = None
         self._turns: dict[str, dict[tuple[int, int], _Turns]] = {}  # by tenant, and as fronts are
 
     @property
@@ -54,10 +55,11 @@ class FairShare:
     def note(self, counted: UsageCounted) -> None:
         if counted.on != self._site.on:
             self._queue.split_by_user(counted.on)
-        self._site, self._weights = counted, {}
+        self._site, self._weights, self._charged_s = counted, {}, None
 
     def hold(self, request: Request, sign: int) -> None:
         self._held[user_of(request)] += sign * request.accelerators
+        self._charged_s = None
 
     def weight(self, request: Request) -> float:
         """Of its claim, as of the last `admit`."""
@@ -179,13 +181,16 @@ class FairShare:
 
     def _charges_s(self) -> tuple[dict[User, float], dict[str, float]]:
         """By user and by tenant. They are added in one order, so that every leader rounds alike."""
+        if self._charged_s:
+            return self._charged_s
         users_s, tenants_s = defaultdict[User, float](float), defaultdict[str, float](float)
         for (pool, tenant, name), used_s in self._site.usage_s.items():
             users_s[tenant, name] += used_s * (pool == self._pool)
         for user in sorted({*users_s, *self._held}):
             users_s[user] += self._advance_s * self._held[user]
             tenants_s[user[0]] += users_s[user]
-        return users_s, tenants_s
+        self._charged_s = users_s, tenants_s
+        return self._charged_s
 
     def _weigh(self, own: _ByUser, now_s: float) -> None:
         """A claim grows with its wait. That is to count only between one user's jobs."""

@@ -8,6 +8,7 @@ move in each round. A job that is read has its present marks, whichever line it 
 """
 
 import heapq
+import math
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator
@@ -15,14 +16,18 @@ from dataclasses import dataclass, field
 from itertools import count, islice
 
 from hocket.model.job import Request
+from hocket.model.server_set import count_of
 from hocket.planner.queueing.kinds import JOBS_A_ROUND, Kinds, Marks
 
 LONGEST_FRONT = 4096  # jobs
+VARIANTS = 4  # see `_worth_a_look`
 FRONTS_KEPT = 4  # of one user, by their depth and length
 EDITS_IN_PLACE = 64  # of a line between two readings; after more it is sorted anew
 
 Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arrival, and name
-Line = tuple[int, int, object]  # a priority, a size, and whatever else sets its jobs apart
+# A priority, a size, whatever else sets its jobs apart, and the mask of their closed servers.
+# Of two lines that differ only in that mask, one has all the servers closed that the other has.
+Line = tuple[int, int, object, bytes]
 User = tuple[str, str]  # a tenant, and a user's name
 EVERYBODY: User = "", ""
 UsersLine = tuple[User, Line]
@@ -84,6 +89,7 @@ class Queue:
         self._astray: dict[str, None] = {}  # jobs that may belong in another line
         self._remarked: dict[str, None] = {}  # since the last `catch_up`
         self.changes = 0  # that may alter a front
+        self.with_reservations = 0  # jobs that name one
         self.accelerators = 0  # that all of them ask for
         self.by_tenant = Counter[str]()  # the same
 
@@ -134,11 +140,12 @@ class Queue:
         Any user can open thousands of lines. Where the front would then be too long, lines that
         differ only in priority count as one, and each has an equal part of it.
         """
-        lines = [line.in_order() for line in own.values()]
+        keys = _worth_a_look(own)
+        lines = [own[key].in_order() for key in keys]
         if sum(min(depth, len(line)) for line in lines) > most:
-            alike = defaultdict[tuple[int, object], list[Place]](list)
-            for (_, size, rest), line in zip(own, lines, strict=True):
-                alike[size, rest] += line[:depth]
+            alike = defaultdict[object, list[Place]](list)
+            for key, line in zip(keys, lines, strict=True):
+                alike[key[1:]] += line[:depth]
             depth = max(1, most // len(alike))
             lines = list(map(sorted, alike.values()))
         places = sorted(place for line in lines for place in line[:depth])
@@ -160,6 +167,7 @@ class Queue:
         place = -request.priority, request.submit_s, request.number, arrival, name
         request = self._with(marks := self.kinds.add(request), request)
         self._jobs[name] = _Waiting(place, request, marks, line := self._line_for(request, marks))
+        self.with_reservations += bool(request.reservation)
         self.accelerators += request.accelerators
         self.by_tenant[request.tenant] += request.accelerators
         line.add(place)
@@ -167,19 +175,21 @@ class Queue:
     def discard(self, name: str) -> None:
         if job := self._jobs.pop(name, None):
             self.kinds.discard(name)
+            self.with_reservations -= bool(job.request.reservation)
             self.accelerators -= job.request.accelerators
             self.by_tenant[job.request.tenant] -= job.request.accelerators
             self._leave(job.line, job.place)
 
     def catch_up(self, watched: Iterable[str] = ()) -> list[str]:
         """Moves some jobs to their lines. Returns those that have new marks, with any of these."""
-        if self.kinds.is_behind:
+        if is_stale := self.kinds.is_behind:
             self._astray.update(dict.fromkeys(self.kinds.take_changed()))
-            self._fronts.clear()
-            self.changes += 1
             for name in watched:
                 self.get(name)
         self._move_some()
+        if is_stale and self.is_behind:  # a front may have jobs that it has not come to
+            self._fronts.clear()
+            self.changes += 1
         remarked, self._remarked = self._remarked, {}
         return list(filter(self._jobs.__contains__, remarked))
 
@@ -237,9 +247,37 @@ class Queue:
         tenant = request.tenant if request.tenant in self._apart else ""
         # The least size of a job with a range says whether it could fit.
         largest = request.min_accelerators and request.accelerators.bit_length()
-        rest = tenant, request.segment, request.closed.mask, request.reserved, largest
+        closed, within = own_masks(request)
+        rest = tenant, request.segment, within, largest
         if request.exclude or request.too_small.mask:
             # It may wait beside room, so it must hide only its user's like.
             size = -request.fewest.bit_length() if request.exclude else request.fewest
-            return 0, size, (rest, request.owner, len(request.too_small))
-        return request.priority, request.fewest, rest
+            return 0, size, (rest, request.owner, len(request.too_small)), closed
+        return request.priority, request.fewest, rest, closed
+
+
+def own_masks(request: Request) -> tuple[bytes, bytes | None]:
+    """For the end of a `Line`, and for its rest: a reservation closes quite other servers."""
+    return (b"", request.closed.mask) if request.reserved else (request.closed.mask, None)
+
+
+def _worth_a_look(lines: dict[Line, _Line]) -> Collection[Line]:
+    """A long calendar may close other servers to each time limit, and so split a line 64 times.
+
+    After the first few, one of those counts only if it has more servers open than all before it.
+    """
+    alike = defaultdict[object, list[Line]](list)
+    for key in lines:
+        alike[key[:3]].append(key)
+    kept = []
+    for variants in alike.values():
+        if len(variants) <= VARIANTS:
+            kept += variants
+            continue
+        fewest = math.inf
+        for number, key in enumerate(sorted(variants, key=lambda it: lines[it].in_order()[0])):
+            closed = count_of(key[3])
+            if number < VARIANTS or closed < fewest:
+                kept.append(key)
+                fewest = min(fewest, closed)
+    return kept
