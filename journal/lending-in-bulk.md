@@ -31,7 +31,7 @@ If 128 borrowers wait and have room, a call makes up to 1,024 starts. Only then 
 | the two indexes, compiled holes, and large calls, but the window rebuilt for each job that moved up | 1.0 |
 | the window takes one more job | 0.6, on the saved site |
 
-Six sites with quotas and loans (`few-teams`, `many-teams`, `itp-early`, `itp-pods`, `theta-pods`, `thetagpu`; one seed, a stride of 32) made the very same 21,691 starts before and after all the changes on this page.
+Six sites with quotas and loans (`few-teams`, `many-teams`, `itp-early`, `itp-pods`, `theta-pods`, `thetagpu`; one seed, a stride of 32) made the very same 21,691 starts before and after the changes on this page, but for the last few to the rush and to ranks.
 On the made-up site, the same 15,624 borrowers were evicted, and started again on the same slots in the same order.
 
 **Not built:** sorting the front once and starting it all. That is simpler, but changes which tenant gets the last room, and showing that goodput had not suffered would have taken hours of simulation.
@@ -43,7 +43,9 @@ But where room is plenty, the choice does not matter. So a call that has made it
 It prices the batch as one job, since later owners take the servers that the first has had emptied. A test compares the work that borrowers lose with that of owners that come one by one, and it is no more.
 
 Round robin over the lines would undo fair share where room is short. So jobs behind the window follow only if all that wait can start, or one user has them all.
-The rush never began on the six simulated sites, so **they say nothing of its goodput**.
+The rush never began on the six simulated sites. So it was forced there, after two usual starts and with no least room, and then placed 308 jobs.
+Goodput moved by -0.8, 0, 0, +0.1, +0.3 and +0.6 points, where chance moves a site by about 0.7. That is weak evidence: **no simulated site has floods of thousands**.
+Forced likewise, it placed 1,300 jobs in the hostile streams of `tests/scheduler/queueing`, and their referee found nothing.
 
 | change | ms for each owner |
 | --- | --- |
