@@ -31,11 +31,12 @@ from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.telemetry.inlet import Inlet
 from hocket.scheduler.transport.relay_link import RelayLink
+from hocket.scheduler.turns import LIGHT_TURNS
 from hocket.site.identity import Credential, Identity
 
 WHOLE = tuple(range(8))
 TOLD = Exit("exited", 143, cut_short="told")
-IDLE_TURNS = 4
+IDLE_TURNS = LIGHT_TURNS + 4
 
 
 class Host:

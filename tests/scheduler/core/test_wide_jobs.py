@@ -1,6 +1,7 @@
 """A report costs the same however wide its job is. Work is counted, and not timed."""
 
 import sys
+from functools import partial
 from statistics import mean
 
 import pytest
@@ -9,6 +10,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired, lacks_a_gone_peer
 from hocket.scheduler.core.state.job import Job
 from tests.scheduler.core.wide_jobs import ENDS, Site
+from tests.scheduler.growth.work import work_of
 
 
 def work(width, end):
@@ -35,6 +37,15 @@ def test_a_report_of_a_wide_job_is_no_more_work(end):
     for narrow, wide in zip(work(16, end), work(512, end), strict=True):
         assert mean(wide) <= 1.1 * mean(narrow)
         assert sum(each > max(narrow) for each in wide) <= 4, "only those that change all orders"
+
+
+def test_the_last_exit_of_a_save_with_a_time_limit_costs_no_more_for_each_task():
+    def lines_a_task(width):
+        site = Site(width, width, time_limit_s=3600.0)
+        *_, last = (work_of(partial(site.apply, entry)) for entry in site.reports("save"))
+        return last / width
+
+    assert lines_a_task(320) <= lines_a_task(32)
 
 
 def test_a_first_lost_server_is_announced_at_once_and_a_later_one_at_the_next_ping(site):

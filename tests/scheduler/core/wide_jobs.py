@@ -19,12 +19,12 @@ ENDS = {
 
 
 class Site:
-    def __init__(self, servers, width):
+    def __init__(self, servers, width, **fields):
         self.state, self._job_on = State(), {}
         self._do(commands.Bootstrap(Cluster.regular(servers // 16, 16)))
         for server in range(servers):
             self.apply(self._report(server))
-        spec = JobSpec(("train",), 8 * width, stoppable=True, checkpoint="/run")
+        spec = JobSpec(("train",), 8 * width, stoppable=True, checkpoint="/run", **fields)
         for first in range(0, servers, width):
             job = self._do(commands.Submit("alice", f"key{first}", spec)).job
             placement = Placement(tuple(range(first, first + width)), tuple(range(8)))

@@ -65,8 +65,9 @@ def _others(state: State, job: Job) -> list[Job]:
 
 def _is_out_of_time(job: Job) -> bool:
     """Of a part that only serves steps, and would have failed but for its script."""
-    is_away = not (job.is_placed or job.holds or _is_restored(job) or parts.is_first(job))
-    return bool(job.spec.batch) and job.stop_cause == "time_limit" and is_away
+    if job.stop_cause != "time_limit" or job.is_placed or job.holds or _is_restored(job):
+        return False
+    return bool(job.spec.batch) and not parts.is_first(job)
 
 
 def _in_step_with_its_script(state: State, job: Job) -> Job:

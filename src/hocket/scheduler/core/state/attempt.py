@@ -13,6 +13,7 @@ from typing import Literal, get_args
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from hocket.model.kept import Kept
 from hocket.model.messages import Exit, Peer, SaveAdvice
 from hocket.model.plan import Placement
 from hocket.model.tap import Tap
@@ -20,6 +21,7 @@ from hocket.model.topology import Link
 from hocket.scheduler.core.state.times import Times
 
 ROWS_A_PAGE = 128
+FEW_ROWS = 8
 USUAL_LAUNCH_S = 2.0  # from a placement until every task has begun
 
 # Why an attempt is told to stop. `transitions` says what follows each.
@@ -138,6 +140,14 @@ def _counts(row: Row) -> tuple[bool, ...]:
         row.phase == "prepared",
         bool(row.objection),
     )
+
+
+def _last_start_s(pages: tuple[tuple[Row, ...], ...]) -> float | None:
+    starts_s = [row.times.began_uptime_s for page in pages for row in page if row.times]
+    return max(starts_s, default=None)
+
+
+_kept_last_start_s = Kept(_last_start_s, most_items=0)  # it is asked for each task that has ended
 
 
 class ProposedStop(Struct, frozen=True, array_like=True, gc=False):
@@ -290,9 +300,9 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def begun_uptime_s(self) -> float:
         """When its last task began, from which the shims count its time limit."""
-        rows = self.rows if self.all_started else ()
-        starts_s = (row.times.began_uptime_s for row in rows if row.times)
-        return max(starts_s, default=self.placed_uptime_s)
+        pages = self.rows.pages if self.all_started else ()
+        begun_s = (_kept_last_start_s if self.width > FEW_ROWS else _last_start_s)(pages)
+        return self.placed_uptime_s if begun_s is None else begun_s
 
     @property
     def launched_uptime_s(self) -> float:
