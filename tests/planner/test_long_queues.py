@@ -280,3 +280,25 @@ def test_a_higher_priority_is_not_hidden_by_its_users_overdue_job():
     urgent = busy(99, tenant="team0", user="0", priority=1)
     decisions = steps_of_rounds(planner, 2 * HOUR + 1, queued(urgent))[1]
     assert decisions == [Standing(urgent.name, next_s=2 * HOUR + 1)]
+
+
+def test_a_quota_that_is_nearly_used_costs_no_step_for_each_running_job():
+    steps = []
+    for running in 100, 1000:
+        planner = make_planner("hocket", Cluster.regular(50, 25))
+        planner.tell(quota_of("busy", 8 * running + 1))
+        for n in range(running):
+            planner.tell(adopted(busy(n), Placement((n,), tuple(range(8))), float(n)))
+        steps_of_rounds(planner, 1000.0, queued(busy(running)))
+        steps.append(sum(steps_of_rounds(planner, 1001.0, queued(busy(running + 1)))[0]))
+    assert steps[1] < 1.5 * steps[0]
+
+
+def test_no_priority_is_passed_while_the_queue_leaves_fair_share():
+    planner = site_with([])
+    planner.tell(CHANGES["fair share"])
+    for number in range(1000):
+        planner.tell(queued(busy(number, tenant="default")))
+    planner.tell(queued(busy(1000, tenant="default", user="late", priority=1)))
+    planner.tell(SiteView(usage=UsageCounted(False, HOUR, HOUR, {}, {})))
+    assert started(planner.decide(1.0))[0] == "1001"

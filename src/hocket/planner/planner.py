@@ -76,6 +76,7 @@ class Planner(ABC):
         self._promises = Promises(self.slots, cluster.max_delay_s, self.calendar)
         self.running: dict[str, Job] = {}  # but for borrowers, which only the lender knows
         self._running_of = defaultdict[str, dict[str, Job]](dict)  # the same, by tenant
+        self._ends = defaultdict[str, dict[str, End]](dict)  # likewise
         self.lender = Lender(self.slots, self.calendar, self._scene)
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
@@ -320,14 +321,20 @@ class Planner(ABC):
             self._promises.reopen(job.placement)
         if not math.isclose(old.time_limit_s or math.inf, request.time_limit_s or math.inf):
             self._has_news = True
-        self._promises.take(job.placement, request.killed_s(started_s))
+        self._note_its_end(job)
+
+    def _note_its_end(self, job: Job) -> None:
+        request = job.request
+        self._promises.take(job.placement, request.killed_s(job.started_s))
+        self._ends[request.tenant][request.name] = end_of(request, job.started_s)
 
     def _end(self, job: Job, ended: Ended | None) -> None:
         """With no word of how it ended, its start was refused, or it is to be adopted afresh."""
         del self.running[name := job.request.name]
         del self._running_of[job.request.tenant][name]
+        del self._ends[job.request.tenant][name]
         if not self._running_of[job.request.tenant]:
-            del self._running_of[job.request.tenant]
+            del self._running_of[job.request.tenant], self._ends[job.request.tenant]
         self._running_kinds.discard(name)
         self.lender.borrowers.unclaim(name)
         self.slots.release(job.placement)
@@ -608,17 +615,15 @@ class Planner(ABC):
         later = request.up_to(left + ending * self.slots.width)
         return later.accelerators > request.up_to(left).accelerators
 
-    def _ends_of(self, tenant: str) -> Iterator[End]:
+    def _ends_of(self, tenant: str) -> list[End]:
         """Of all that holds its quota, in any pool."""
-        now_s = self.calendar.now_s
+        now_s, ends = self.calendar.now_s, list[End]()
         for pool in self._pools:
-            for job in pool._running_of.get(tenant, {}).values():
-                yield end_of(job.request, job.started_s)
-            yield from (
-                end_of(it, now_s) for it in pool._in_backoff.values() if it.tenant == tenant
-            )
+            ends += pool._ends.get(tenant, {}).values()
+            ends += (end_of(it, now_s) for it in pool._in_backoff.values() if it.tenant == tenant)
             for last in (it for it in pool._lingering.values() if it.tenant == tenant):
-                yield counted_on_s(last.killed_s, now_s), len(last.servers) * pool.slots.width
+                ends += [(counted_on_s(last.killed_s, now_s), len(last.servers) * pool.slots.width)]
+        return ends
 
     def _why_no_room(self, request: Request) -> Waiting:
         return Waiting("slots")
@@ -642,7 +647,7 @@ class Planner(ABC):
         self._running_of[job.request.tenant][job.request.name] = job
         if job.request.reserved:  # it may outlast its reservation
             self._promises.reopen(job.placement)
-        self._promises.take(job.placement, job.request.killed_s(job.started_s))
+        self._note_its_end(job)
         self.running[job.request.name] = job
         self.held[job.request.tenant] += job.request.accelerators
 

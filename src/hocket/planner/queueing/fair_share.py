@@ -13,13 +13,22 @@ is the sum of its users' levels, divided by its shares. Levels act in three ways
 import math
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
+from itertools import chain
 from operator import is_
 from typing import Any, NamedTuple
 
 from hocket.model.job import Request
 from hocket.model.planning import UsageCounted
 from hocket.planner.queueing.promise import Promises, counted_wait_s
-from hocket.planner.queueing.queue import FRONTS_KEPT, Place, Queue, User, user_of
+from hocket.planner.queueing.queue import (
+    EVERYBODY,
+    FRONTS_KEPT,
+    LONGEST_FRONT,
+    Place,
+    Queue,
+    User,
+    user_of,
+)
 from hocket.planner.slots import Slots
 
 CONSIDERED = 1000  # jobs, shared between tenants and then users, but at least one from each line
@@ -69,15 +78,19 @@ class FairShare:
         """The foremost jobs, in order. One may come twice."""
         queue = self._queue
         if not self._site.on:
-            return queue.front(depth)
+            if len(users := queue.users) <= (EVERYBODY in users):
+                return queue.front(depth)
+            # It was on until a moment ago, and some jobs are still in their users' lines.
+            fronts = (queue.front(depth, LONGEST_FRONT // len(users), user) for user in users)
+            return sorted(chain.from_iterable(fronts), key=queue.place)
         tenants, turns = defaultdict[str, list[User]](list), list[_Turn]()
         for user in queue.users:
             tenants[user[0]].append(user)
         users_s, tenants_s = self._charges_s()
         self._turns = {tenant: self._turns.get(tenant, {}) for tenant in tenants}
-        for tenant, users in tenants.items():
-            size = depth, CONSIDERED // len(tenants) // len(users)
-            charges_s = {user: users_s[user] for user in users}
+        for tenant, own in tenants.items():
+            size = depth, CONSIDERED // len(tenants) // len(own)
+            charges_s = {user: users_s[user] for user in own}
             turns += self._turns_of(tenant, size, tenants_s[tenant], charges_s)
         return self._passed_over(now_s) + [turn[-1] for turn in sorted(turns)]
 

@@ -9,6 +9,7 @@ leaves over. So no job is put off by a later one that keeps within those bounds,
 not starve.
 """
 
+import heapq
 import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -51,9 +52,9 @@ class QuotaLine:
     def reserve(self, request: Request) -> None:
         """One that has a range reserves its least. If limits free too little, nobody passes."""
         self._reserved_s, self._spare = self._now_s, self.left - request.fewest
-        for at_s, accelerators in (
-            sorted((*self._running(), *self._claims)) if self.left > 0 else ()
-        ):
+        heapq.heapify(ends := [*self._running(), *self._claims] if self.left > 0 else [])
+        while ends:
+            at_s, accelerators = heapq.heappop(ends)
             if self._spare >= 0 and at_s > self._reserved_s:
                 break
             self._reserved_s, self._spare = max(at_s, self._now_s), self._spare + accelerators

@@ -30,7 +30,7 @@ from hocket.store.layout import open_chunk
 
 # As `size_of` counts. The planner is idle for a few turns of the replica's
 # event loop between two rounds, so they are long.
-JOBS_A_ROUND = 6_000
+JOBS_A_ROUND = 4_000
 
 
 class Outline(State):

@@ -73,7 +73,7 @@ logger = logging.getLogger(__name__)
 
 CALLS_A_ROUND = 4  # while it starts jobs, so that it works while its decisions go into the log
 FACTS_A_ROUND = 2_000
-MOST_FACTS_AHEAD = 8_000  # about half a second of the planner's
+MOST_FACTS_AHEAD = 5_000  # about a quarter of a second of the planner's
 SHORTEST_SLICE = 250  # records in one turn of the event loop
 LONGEST_SLICE = 5_000  # between slices the leader appends to the log, and so stays one
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
