@@ -45,6 +45,7 @@ A first version set a barred server aside only when its next report was refused.
   Another user's next job was acknowledged after 70 to 110 ms, and had run after 0.31 to 0.35 s.
 - At 100,000 servers there is only **an estimate**, from `bench/run peak`'s figures. Starts pause for about a second: up to half a second until a follower reads the store, and 0.4 to 0.7 s for a failover.
   The former leader is away for about as long as a start takes, 24 to 35 s. The prototype would have stopped all replicas for that long.
+  [It was measured later](snapshots-that-keep-up.md#what-a-void-costs), with no agents: a pause of 0.19 s, and 20 s away.
 
 ## What is left
 

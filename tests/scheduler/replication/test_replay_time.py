@@ -9,6 +9,7 @@ from msgspec.structs import force_setattr
 
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.replication import log_follower
+from hocket.scheduler.replication.after_an_outage import AfterAnOutage
 from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import (
@@ -19,7 +20,7 @@ from hocket.scheduler.timeouts import (
     REPLAY_S,
     RUSH_AWAITED_BRIEFLY_S,
 )
-from hocket.store.layout import MANIFEST_KEY, open_manifest
+from hocket.store.layout import DRAFT_KEY, MANIFEST_KEY, open_manifest
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
 
@@ -96,6 +97,31 @@ def test_in_a_rush_it_may_be_longer(site, monkeypatch):
         entries = site.world.checks.truth.ledger.position - max(first, site.saved)
         tails_s.append(entries * site.entry_s)
     assert REPLAY_S < max(tails_s) < FAR_TOO_LONG_S
+
+
+def test_a_snapshot_that_has_been_begun_makes_way_for_a_rush_but_not_for_ever(site, monkeypatch):
+    monkeypatch.setattr(snapshot, "CHUNK_BYTES", 16)
+    site.entry_s = 0.02
+    while DRAFT_KEY not in site.world.store.pasts[-1]:
+        site.run(0.05)
+    monkeypatch.setattr(Rush, "is_on", True)
+    site.entry_s = 0.0
+    site.run(RUSH_AWAITED_BRIEFLY_S - 1)
+    assert not site.saved
+    site.run(10.0)
+    assert site.saved
+
+
+def test_a_first_digest_waits_for_the_roll_call_after_an_outage(site, monkeypatch):
+    monkeypatch.setattr(AfterAnOutage, "awaits_relays", lambda *_: True)
+    nodes, network = site.world.network.nodes, site.world.network
+    for node in nodes:
+        node.crash()
+    site.run(60.0)
+    nodes[:] = [Node(number, CLUSTER, network, site.world.store) for number in range(3)]
+    site.run(3 * COMPARE_S)
+    assert site.world.checks.truth.ledger.roll_due_after
+    assert not any(node.replica.peers.digests for node in nodes)
 
 
 def test_a_rush_that_follows_a_start_puts_off_the_first_snapshot_only_briefly(site, monkeypatch):

@@ -15,6 +15,7 @@ memory as a start. So it does that only if it is alone, if digests differ, or if
 
 import asyncio
 import logging
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -155,8 +156,9 @@ class Comparison:
         digest, began_s = None, now_s()
         while True:
             sample, was_readable = await self._next_sample(), digest != UNREADABLE
-            if digest is None and self.rush.is_on and now_s() < began_s + self._put_off_s():
-                continue  # most records are about to change, and would be hashed three times
+            if digest is None:
+                await timeouts.until(lambda: not self._puts_off_the_first(began_s), math.inf)
+                sample = await self._next_sample() if self._due else sample
             try:
                 await self._pace(self._digester.take(sample.image), "timely" if digest else "spare")
                 digest, checksum = self._digester.digest(), self._digester.checksum()
@@ -180,9 +182,11 @@ class Comparison:
                     logger.warning("Answering again, with the state that was reloaded.")
                     self._log_follower.divergence = ""
 
-    def _put_off_s(self) -> float:
-        """How long the first digest makes way for a rush. No snapshot is written before it."""
-        return timeouts.RUSH_AWAITED_BRIEFLY_S if self._is_far_behind() else timeouts.RUSH_AWAITED_S
+    def _puts_off_the_first(self, began_s: float) -> bool:
+        """While most records are about to change. But no snapshot is written before a digest."""
+        is_busy = self.rush.is_on or self._log_follower.state.ledger.roll_due_after is not None
+        briefly_s, longest_s = timeouts.RUSH_AWAITED_BRIEFLY_S, timeouts.RUSH_AWAITED_S
+        return is_busy and now_s() < began_s + (briefly_s if self._is_far_behind() else longest_s)
 
     def _is_far_behind(self) -> bool:
         return self._log_follower.tail.replay_s >= timeouts.FAR_TOO_LONG_S
@@ -273,7 +277,9 @@ class Comparison:
                 await next_slice()
                 earned = (now_s() - rested_s) / timeouts.DIGEST_STEP_EVERY_S
                 if pace == "spare" and self._is_far_behind():
-                    steps = min(HURRY * MOST_STEPS_A_TURN, HURRY * earned + HURRY)
+                    steps = (
+                        MOST_STEPS_A_TURN if earned < 2 else HURRY * min(MOST_STEPS_A_TURN, earned)
+                    )
                 elif pace == "spare":
                     steps = HURRY if earned < 2 else 1
                 else:

@@ -62,7 +62,7 @@ class Loading:
 
 async def until_idle() -> None:
     """At first the supervisors examine their disks and agree, which all else waits for."""
-    while await _others_work(LULL_S, LULL_S / 4):
+    while await _others_work(LULL_S, LULL_S / 2):
         pass
 
 
