@@ -38,9 +38,9 @@ The state is that of `bench/run peak`: 100,000 servers, 65,763 running jobs and 
 | The first replica to start does not wait for a leader that is starting. | 1.5 s | 0 | simulated |
 | Chunks are inflated one at a time. | 150 MB more | | by their size |
 | Up to 48 chunks are written at once. | none finished in 8 minutes, on separate machines | one every 10 to 30 s | the scene `maintenance` |
-| A leader waits for a witness, and loads no second state. | 6 in 3 minutes | 0 | simulated, with slow peers |
+| A leader waits for a witness, and loads no second state. | at least 6 in 3 minutes | 0 | simulated, with slow peers |
 
-Requests to a starting replica were answered or refused within 2.8 s in ten starts of three replicas, and within 3.6 s on a starved machine. For its first 5 s it hangs up on people, who then try another.
+Requests to a starting replica were answered or refused within 4.1 s in over ten starts of three replicas, and mostly within 1 s. For its first 5 s it hangs up on people, who then try another.
 
 ## Wrong guesses, and worse runs
 

@@ -10,6 +10,8 @@ import pickle
 import signal
 import sys
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
 from typing import get_args
 
 from msgspec import msgpack
@@ -89,4 +91,6 @@ if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     gc.disable()
+    with suppress(OSError):  # if memory is short, the replica can do without this process
+        Path("/proc/self/oom_score_adj").write_text("1000")
     _serve(int(sys.argv[1]))
