@@ -69,6 +69,7 @@ The same comparison **found a bug in the pruning.** Jobs that are overdue under 
 After that was mended, 60 streams with fresh seeds gave the same decisions with the pruning and without it.
 
 Decisions do differ where a budget is reached. While jobs move, one that is 30 deep in its old line is seen a few rounds late.
+**At first that let a lower priority take its room, or a later job become first.** Now both wait until all have moved, or for a minute if changes never cease. Jobs of its own priority go on starting.
 
 ## Options that were not built
 

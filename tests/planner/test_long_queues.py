@@ -302,3 +302,47 @@ def test_no_priority_is_passed_while_the_queue_leaves_fair_share():
     planner.tell(queued(busy(1000, tenant="default", user="late", priority=1)))
     planner.tell(SiteView(usage=UsageCounted(False, HOUR, HOUR, {}, {})))
     assert started(planner.decide(1.0))[0] == "1001"
+
+
+def hidden_by_a_change(policy, *others, **fields):
+    """The job `hidden` is behind 1,000 that a maintenance has just shut out for days."""
+    planner = PlannerHost(policy)._new_planner(Cluster.regular(4, 25), policy == "hocket-untimed")
+    planner.tell(adopted(busy(0, time_limit_s=60.0), Placement((0,), tuple(range(8))), 0.0))
+    planner.decide(0.0)
+    for number in range(1, 1000):
+        planner.tell(queued(busy(number, **fields)))
+    for request in replace(busy(1000, time_limit_s=60.0, **fields), name="hidden"), *others:
+        planner.tell(queued(request))
+    days = Reservation("days", HOUR, 72 * HOUR, maintenance=True)
+    return steps_of_rounds(planner, 1.0, SiteView(calendar=(days,)))[1]
+
+
+@pytest.mark.parametrize("policy", ["hocket", "hocket-untimed"], ids=["hocket", "stand-in"])
+def test_a_lower_priority_does_not_take_the_room_of_a_job_that_has_yet_to_move(policy):
+    lower = busy(2000, accelerators=8 * 50, time_limit_s=60.0)
+    assert started(hidden_by_a_change(policy, lower, accelerators=8 * 60, priority=1)) == ["hidden"]
+
+
+@pytest.mark.parametrize("policy", ["hocket", "hocket-untimed"], ids=["hocket", "stand-in"])
+def test_a_later_job_does_not_become_first_in_place_of_one_that_has_yet_to_move(policy):
+    later = busy(2000, accelerators=800, time_limit_s=60.0, exclude="elsewhere")
+    decisions = hidden_by_a_change(policy, later, accelerators=800)
+    assert {it.job for it in decisions if isinstance(it, Standing) and it.first_s} == {"hidden"}
+
+
+def test_nor_does_a_cpu_job_of_a_lower_priority():
+    cpu_job = {"accelerators": 0, "servers": 100, "priority": 1}
+    lower = busy(2000, accelerators=0, time_limit_s=60.0)
+    assert started(hidden_by_a_change("hocket", lower, **cpu_job)) == ["hidden", lower.name]
+
+
+def test_changes_that_never_cease_hold_lower_priorities_back_for_a_minute_only():
+    planner = site_with([])
+    for number in range(1000):
+        planner.tell(queued(busy(number, tenant="default", priority=1, time_limit_s=1e5 + number)))
+    planner.tell(short())
+    for second in range(100):
+        planner.tell(SOON)
+        if started(planner.decide(float(second))):
+            break
+    assert second == queue.UNSURE_S

@@ -130,6 +130,7 @@ class Planner(ABC):
         }
         self.calendar.now_s = now_s
         self._follow_marks()
+        self._promises.is_unsure = self.queue.judge_its_front(now_s)
         islands = self.slots.islands
         if islands and not islands.are_all_listed and self.slots.seek_islands(self._wants(now_s)):
             self._found_an_island()
@@ -403,7 +404,7 @@ class Planner(ABC):
     def _scenery(self, now_s: float) -> object:
         """It changes with all that `in_order` goes by, but for the time."""
         changes = self.slots.changes, self.queue.changes, self._promises.changes
-        return self._heard, changes, self._promises.returning(now_s)
+        return self._heard, changes, self._promises.returning(now_s), self._promises.is_unsure
 
     def claims_quota(self, request: Request) -> bool:
         """A job that excludes most servers could wait for ever, so it claims only with room."""
@@ -441,6 +442,10 @@ class Planner(ABC):
                     and not slots.is_choosy(job)
                 ):
                     waiting[user] = job.priority
+
+    def _surely_next(self, front: Iterable[Request]) -> Iterable[Request]:
+        least = self.queue.least_priority(filter(self.within_quota, jobs := list(front)))
+        return (job for job in jobs if job.priority >= least)
 
     def _after_the_promised(self, front: Iterable[Request], now_s: float) -> list[Request]:
         """Those that could fit. Within a priority, one that has been first stays ahead."""

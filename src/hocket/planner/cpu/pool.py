@@ -14,6 +14,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -255,6 +256,7 @@ class CpuPool:
         self.is_due |= self.queue.is_behind
         for name in self.queue.catch_up(self.loans.waiting):
             self.loans.forget(name)
+        self.queue.judge_its_front(now_s)
         if self._parts_turn_s <= now_s:
             self.is_due, self._parts_turn_s = True, math.inf
 
@@ -439,7 +441,11 @@ class CpuPool:
             charge(user, advance_s * cores)
         keepers = sorted((it.request for it in self._keepers.values()), key=lambda it: it.priority)
         names = {keeper.name for keeper in keepers}
-        fronts = {user: [it for it in own if it.name not in names] for user, own in fronts.items()}
+        least = queue.least_priority(chain.from_iterable(fronts.values()))
+        fronts = {
+            user: [it for it in own if it.name not in names and it.priority >= least]
+            for user, own in fronts.items()
+        }
         heap = sorted((place(user), user) for user in users if fronts[user])
         while heap:
             was, user = heapq.heappop(heap)

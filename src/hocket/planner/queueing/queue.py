@@ -20,6 +20,7 @@ from hocket.model.server_set import count_of
 from hocket.planner.queueing.kinds import JOBS_A_ROUND, Kinds, Marks
 
 LONGEST_FRONT = 4096  # jobs
+UNSURE_S = 60.0  # for so long at most, jobs that have yet to move hold others back
 VARIANTS = 4  # see `_worth_a_look`
 FRONTS_KEPT = 4  # of one user, by their depth and length
 EDITS_IN_PLACE = 64  # of a line between two readings; after more it is sorted anew
@@ -87,6 +88,7 @@ class Queue:
         self._apart: Container[str] = ()
         self._arrivals = count()
         self._astray: dict[str, None] = {}  # jobs that may belong in another line
+        self._behind_since_s, self._is_unsure = math.inf, False
         self._remarked: dict[str, None] = {}  # since the last `catch_up`
         self.changes = 0  # that may alter a front
         self.with_reservations = 0  # jobs that name one
@@ -115,6 +117,19 @@ class Queue:
 
     def place(self, request: Request) -> Place:
         return self._jobs[request.name].place
+
+    def judge_its_front(self, now_s: float) -> bool:
+        """After `catch_up`, in a round that decides. Returns whether a job may be hidden."""
+        self._behind_since_s = min(self._behind_since_s, now_s) if self.is_behind else math.inf
+        self._is_unsure = self._behind_since_s <= now_s < self._behind_since_s + UNSURE_S
+        return self._is_unsure
+
+    def least_priority(self, front: Iterable[Request]) -> float:
+        """That may start, since none goes before a higher one that may be hidden behind these."""
+        jobs = (self._jobs[job.name] for job in front) if self._is_unsure else ()
+        return max(
+            (it.request.priority for it in jobs if len(it.line.places) > 1), default=-math.inf
+        )
 
     def line_with(self, request: Request) -> UsersLine:
         line = self._jobs[request.name].line
