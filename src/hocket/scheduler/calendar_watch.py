@@ -22,7 +22,7 @@ from hocket.scheduler.timeouts import MAKE_WAY_EVERY_S, REQUEST_S, RUSH_SAT_OUT_
 from hocket.scheduler.turns import next_slice
 
 MOST_BATCHES = 8  # on their way
-STEPS_A_TURN = 8  # of about 3 ms
+STEPS_A_TURN = 3  # of about 3 ms
 
 Answer = TypeVar("Answer")
 

@@ -34,7 +34,7 @@ class Slowed:
     def run(self, for_s: float) -> None:
         for node in self.world.network.nodes:
             if node.replica:
-                node.replica.log_follower._thread_s = lambda: self.used_s
+                node.replica.log_follower.thread_s = lambda: self.used_s
                 node.replica._compaction._thread_s = lambda: self.used_s
         self.world.timeline.run_until(self.world.timeline.now_s + for_s)
 

@@ -75,6 +75,7 @@ CALLS_A_ROUND = 4  # while it starts jobs, so that it works while its decisions 
 FACTS_A_ROUND = 2_000
 MOST_FACTS_AHEAD = 5_000  # about a quarter of a second of the planner's
 SHORTEST_SLICE = 250  # records in one turn of the event loop
+LONGEST_USUAL_SLICE = 1_000  # while jobs can start, and people wait for their answers
 LONGEST_SLICE = 5_000  # between slices the leader appends to the log, and so stays one
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
 FAILURES_BORNE = 3  # within `BEST_FIT_S`; after these, jobs are placed by best-fit for that long
@@ -320,7 +321,8 @@ class Planning:
                 await next_slice()
                 leading = self._leadership.leading
                 earned = int((self._thread_s() - rested_s) / timeouts.A_VIEW_S) if leading else 0
-                steps = min(max(earned, SHORTEST_SLICE), LONGEST_SLICE)
+                most = LONGEST_SLICE if self._deciding_in is None else LONGEST_USUAL_SLICE
+                steps = min(max(earned, SHORTEST_SLICE), most)
             if size >= FACTS_A_ROUND and (
                 size >= MOST_FACTS_AHEAD or not (leading and playing) or playing.done()
             ):

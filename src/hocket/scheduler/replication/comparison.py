@@ -266,10 +266,11 @@ class Comparison:
     async def _pace(self, work: Iterator[object], pace: Pace) -> None:
         steps, follower = 1.0, self._log_follower
         latest_s = now_s() + timeouts.RUSH_AWAITED_S / 2  # a check has two parts
+        ends_s = math.inf  # of this slice, by the thread's time
         for _ in work:
             if follower.divergence:  # it then serves nobody
                 await asyncio.sleep(0)
-            elif (steps := steps - 1) < 1:
+            elif (steps := steps - 1) < 1 or follower.thread_s() > ends_s:
                 if pace == "even":
                     await timeouts.until(lambda: not self.rush.is_on, latest_s - now_s())
                 rested_s = now_s()
@@ -286,6 +287,7 @@ class Comparison:
                     is_late = pace != "even" and self._due
                     hurries = is_late and not backlog.serves_a_wide_start(follower.state)
                     steps = min(MOST_STEPS_A_TURN, earned * (HURRY if hurries else 1))
+                    ends_s = follower.thread_s() + timeouts.DIGEST_SLICE_S
 
     async def _compare(self, entry: tuple[int, int], digest: int) -> Verdict:
         peers = self._peers

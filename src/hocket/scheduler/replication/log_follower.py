@@ -121,7 +121,7 @@ class LogFollower:
         self._told_s = -math.inf  # when it last applied an entry on its leader's word
         self._log = log
         self._changed = changed
-        self._thread_s = thread_s
+        self.thread_s = thread_s
         self._entries_a_read = 16
         self._early: deque[bytes] = deque(maxlen=EARLY_ENTRIES)
         self._readers: dict[asyncio.Future[None], None] = {}
@@ -226,7 +226,7 @@ class LogFollower:
 
     async def reload(self) -> None:
         """Replaces the state with one that is read from the store alone."""
-        twin = LogFollower(self._log, lambda _: None, self._thread_s)
+        twin = LogFollower(self._log, lambda _: None, self.thread_s)
         while twin.position < self.position:
             if not await twin._read_up_to(self.position):
                 self._halt(twin.failure)
@@ -273,7 +273,7 @@ class LogFollower:
     ) -> None:
         if self.failure:
             raise _Halted
-        began_s, may_be_voided = self._thread_s(), voiding.may_be_voided(entry, self.state)
+        began_s, may_be_voided = self.thread_s(), voiding.may_be_voided(entry, self.state)
         self.applied_s = self._held.since_s if self._held and not entry.void else now_s()
         self.advanced_s, self._held = now_s(), None
         try:
@@ -285,7 +285,7 @@ class LogFollower:
             raise _Halted from error
         stands()
         size_bytes = own_bytes + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
-        used_s = self._thread_s() - began_s
+        used_s = self.thread_s() - began_s
         self.advanced_s += used_s  # the leader may take as long over its next
         replay_s = used_s + size_bytes / READ_BYTES_A_SECOND
         self.applied = Tail(self.applied.size_bytes + size_bytes, self.applied.replay_s + replay_s)
@@ -293,7 +293,7 @@ class LogFollower:
         self._advanced.set()
         self._changed(changes)
         unasked = changes.unasked / (1 + len(entry.proposals) + changes.records)
-        self.commands_s = (self._thread_s() - began_s) * (1 - unasked)
+        self.commands_s = (self.thread_s() - began_s) * (1 - unasked)
 
     def _halt(self, failure: str) -> None:
         self.failure = failure
@@ -364,13 +364,13 @@ class LogFollower:
         self._entries_a_read = min(2 * limit, MOST_ENTRIES_A_READ)
         if entries and is_earlier_entry(entries[0]):
             return await self._load(await self._log.manifest())
-        since, began_s, turn_s = self.applied, self._thread_s(), timeouts.REPLAY_TURN_S
+        since, began_s, turn_s = self.applied, self.thread_s(), timeouts.REPLAY_TURN_S
         for entry in entries:
             self._take_if_next(entry)
-            rested_s = self._thread_s()
+            rested_s = self.thread_s()
             if rested_s - began_s > turn_s or self.applied.since(since).size_bytes > BYTES_A_TURN:
                 await asyncio.sleep(0)
-                since, began_s = self.applied, self._thread_s()
+                since, began_s = self.applied, self.thread_s()
                 turn_s = max(timeouts.REPLAY_TURN_S, REPLAYS_SHARE * (began_s - rested_s))
         return bool(entries)
 

@@ -21,7 +21,7 @@ from hocket.scheduler.core.state.server import Departure, Task
 from hocket.scheduler.core.state.state import State
 
 BOOKED_AT_ONCE = 100  # attempts, by the commands of one entry
-BOOKED_AN_ENTRY = 200  # tasks, from the backlog
+BOOKED_AN_ENTRY = 100  # tasks, from the backlog
 WIDE_START = 1024  # servers
 WAIT_S = 20.0  # the first ends of a wide claim come some seconds before its last
 
