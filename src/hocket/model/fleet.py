@@ -35,9 +35,10 @@ class Fleet:
 
     def add(self, servers: Iterable[tuple[int, str]]) -> None:
         """By number and name. Nothing is known of their equipment yet."""
-        for number, name in servers:
-            self._numbers[name], self._found[number] = number, (0, 0.0)
-            self._without_runtime.add(number)
+        names = dict(servers)
+        self._numbers.update(zip(names.values(), names, strict=True))
+        self._found.update(dict.fromkeys(names, (0, 0.0)))
+        self._without_runtime.update(names)
         self._forget_answers()
 
     def remove(self, number: int) -> None:

@@ -107,11 +107,11 @@ class CpuPool:
         return bool(self.queue and (self.is_due or self._failed or self.queue.is_behind))
 
     def add_servers(self, cluster: Cluster, servers: list[int], usable: bool) -> None:
-        for server in servers:
-            self._own[server] = len(self._servers)
-            self._servers.append(server)
-            self._on.append(())
-        self._scene.fleet.add((self._own[n], cluster.server_name(n)) for n in servers)
+        own = range(len(self._servers), len(self._servers) + len(servers))
+        self._own.update(zip(servers, own, strict=True))
+        self._servers += servers
+        self._on += [()] * len(servers)
+        self._scene.fleet.add(zip(own, map(cluster.server_name, servers), strict=True))
         self._own_entries = OwnEntries(self._name, self._own)
         self._room.add_servers(len(servers), usable)
         self.relink(cluster)

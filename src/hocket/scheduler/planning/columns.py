@@ -6,7 +6,15 @@ from itertools import starmap
 from msgspec.structs import astuple, fields
 
 from hocket.model.job import Request
-from hocket.model.planning import Fact, JobView, Placed, RunningJobs, ServerView, WaitingJobs
+from hocket.model.planning import (
+    Fact,
+    JobView,
+    Placed,
+    RunningJobs,
+    ServerView,
+    SiteView,
+    WaitingJobs,
+)
 
 JOBS_A_FACT = 250
 SERVERS_A_JOB = 8  # so many cost the planner about as much as a small job does
@@ -62,6 +70,8 @@ def size_of(fact: Fact) -> int:
             return len(requests)
         case ServerView(servers):
             return 1 + len(servers) // SERVERS_A_JOB
+        case SiteView(cluster) if cluster:
+            return 1 + cluster.servers // SERVERS_A_JOB
     return 1
 
 

@@ -6,7 +6,7 @@ enforces that split, and jobs of different pools take no turns with each other.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -36,7 +36,8 @@ _Number = Callable[[int], int]
 class PoolCluster:
     def __init__(self, whole: Cluster, name: str) -> None:
         pool, topology = whole.pool(name), whole.topology
-        self._servers = [n for n in range(whole.servers) if whole.pool_of(n) == pool]
+        own_number, numbers = whole.pools.index(pool), whole.pool_numbers or (0,) * whole.servers
+        self._servers = [n for n, number in enumerate(numbers) if number == own_number]
         racks = {rack: own for own, rack in enumerate(sorted(whole.racks_of(self._servers)))}
         pods = {pod: own for own, pod in enumerate(sorted(whole.pods_of(self._servers)))}
         whole_by_rack, whole_by_pod = _gbps_by_rack_and_pod(whole, range(whole.servers))
@@ -131,10 +132,11 @@ class PoolCluster:
         return replace(outflows, source=own[outflows.source], destinations=destinations)
 
 
-def _gbps_by_rack_and_pod(cluster: Cluster, servers: Iterable[int]) -> list[dict[int, float]]:
+def _gbps_by_rack_and_pod(cluster: Cluster, servers: Sequence[int]) -> list[dict[int, float]]:
     gbps: list[dict[int, float]] = [defaultdict(float), defaultdict(float)]
     numbers = cluster.pool_numbers or (0,) * cluster.servers
-    for (rack, number), count in Counter((cluster.rack_of[n], numbers[n]) for n in servers).items():
+    racks, pools = (map(by_server.__getitem__, servers) for by_server in (cluster.rack_of, numbers))
+    for (rack, number), count in Counter(zip(racks, pools, strict=True)).items():
         pool, pod = cluster.pools[number], cluster.pod_of[rack] if cluster.pod_of else 0
         for totals, place in zip(gbps, (rack, pod), strict=True):
             totals[place] += count * pool.server_gbps if pool.accelerators_per_server else 0.0

@@ -74,7 +74,7 @@ _Claims = dict[_Pool, dict[str, list[Request]]]  # and then by tenant
 class Pools:
     def __init__(self, make: _Make, cluster: Cluster) -> None:
         self._cluster = cluster
-        pools = map(cluster.pool_of, range(cluster.servers))
+        pools = map(cluster.pools.__getitem__, dict.fromkeys(cluster.pool_numbers or (0,)))
         names = dict.fromkeys(pool.name for pool in pools if pool.accelerators_per_server)
         self._pools = {name: _Pool(make, cluster, name) for name in names}
         self._named: dict[str | None, _Pool] = dict(self._pools.items())
