@@ -37,6 +37,7 @@ These are single runs of `bench/run peak --parts maintenance`, with a minute's n
 | --- | --- | --- | --- | --- |
 | one batch at a time, 16 cores | 53,578 | 48, 74, 82 | over 93 | 48,136 |
 | eight batches on their way, 32 cores | 43,502 | 22, 31, 38 | 48 | 0 |
+| no timer while behind, 32 cores, and the leader killed at 24 s | 53,578 | 13, 21, 33 | 43 | 0 |
 
 **A wrong guess:** that one batch at a time would do, since the leader gives them a lane. It did in the script of 48,000 borrowers on 6,000 servers, where the last was gone 23 s early.
 But at the full size the leader appended four to six entries a second, and a batch took two or three of them to go round. That was 650 tasks a second.
@@ -54,7 +55,8 @@ Replacements go the same way. After a search in vain, the leader collects the se
 
 ## What stands in the way
 
-- The leader's thread is full during a maintenance, and telling is only about a seventh of that. Snapshots took 17%, digests 11% and ends 11%. It appends about three entries a second, and each has 100 ms of work at most.
+- The leader's thread is full during a maintenance, and telling is only about a seventh of that. Snapshots took 17%, digests 11% and ends 11%. It appends about three entries a second, and each has 100 ms of work at most. That was the second run. In the third, the slowest 1% of reads took 1.4 s, and of acknowledgements 2.0 s, with the leader's death among them.
+- Choosing a count's servers takes about 100 turns of the loop, so a replica whose turns last over 40 ms cannot finish within a request's time. That was not tried.
 - If `--min-run` is under a minute or two, a borrower that is told early may start again on the same servers, and is then evicted again.
 - The first entry after an outage judges every delayed launch, at 27 µs each. It cannot be spread, since their orders go out at once.
 - Switching stops off with 3,525 jobs asked took one entry 217 ms. A fence of 500 servers took 69 ms, and a request may name 1,024. An entry that names 60,000 servers took 168 ms.
