@@ -14,7 +14,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.api import cancelling, job_lists
 from hocket.scheduler.api import candidates as route
 from hocket.scheduler.core import machine
-from hocket.scheduler.core.jobs import agenda, arrays
+from hocket.scheduler.core.jobs import agenda, arrays, pacing
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.history import summaries
 from hocket.site.identity import Identity
@@ -147,3 +147,20 @@ def test_a_tenants_jobs_are_found_with_no_look_at_those_of_other_tenants_users(s
     with patch.object(job_lists, "matches", wraps=job_lists.matches) as matches:
         assert [it.job for it in admin.jobs(JobQuery("pending", tenant="vision")).jobs] == [own]
     assert matches.call_count == 1
+
+
+def test_no_job_is_cancelled_before_an_array_that_the_pace_has_put_off(served):
+    alice, real, tries = served.client("alice"), pacing.check, []
+    first = alice.submit(HELD).job
+    follower = alice.submit(JobSpec(("train",), array="0-1", dependency=f"afterany:{first}")).job
+
+    def check(state, *arguments):
+        tries.append(state.jobs[first].cancelled)
+        if len(tries) < 3:
+            raise commands.Refused("retry_later", "alice has just changed very many jobs")
+        real(state, *arguments)
+
+    with patch.object(pacing, "check", check):
+        list(cancel_each(alice, [follower, first], "pending"))
+    assert tries == [False] * 3
+    assert [alice.status(job).state for job in (first, follower)] == ["cancelled"] * 2

@@ -83,7 +83,7 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
     replica, (found, plain) = call.replica, await _found(call)
     groups = [it for it in _groups(call, found, plain) if _has_work(replica, it)]
     errors = list[BaseException | None]()
-    for wave in _waves(replica.state, groups):
+    for wave in _waves(replica.state, groups, call.input.state):
         async with call.services.waves:
             writes = (_write_cancellation(call, own) for own in wave)
             errors += await asyncio.gather(*writes, return_exceptions=True)
@@ -147,7 +147,8 @@ def _has_work(replica: Replica, group: _Named) -> bool:
     return any(sets.named(replica, name, job) for name, job in group.items())
 
 
-def _waves(state: State, groups: list[_Named]) -> Iterator[list[_Named]]:
+def _waves(state: State, groups: list[_Named], only: str | None) -> Iterator[list[_Named]]:
+    """An array's cancellation by state may be put off, and then no later job may pass it."""
     wave, records = list[_Named](), 0
     for group in groups:
         jobs = list(group.values())
@@ -157,7 +158,7 @@ def _waves(state: State, groups: list[_Named]) -> Iterator[list[_Named]]:
             yield wave
             wave, records = [], 0
         wave.append(group)
-        records += more
+        records += RECORDS_A_WAVE + 1 if only and jobs[0].array else more
     if wave:
         yield wave
 
@@ -182,7 +183,7 @@ async def _as_they_are_now(replica: Replica, found: _Named, brief: set[str]) -> 
 
 
 def _is_of_one_job(refusal: Refused) -> bool:
-    return refusal.problem.code not in ("unavailable", "store_full", "unknown")
+    return refusal.problem.code not in ("unavailable", "store_full", "unknown", "retry_later")
 
 
 async def _write_cancellation(
