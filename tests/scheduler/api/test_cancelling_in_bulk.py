@@ -150,17 +150,17 @@ def test_a_tenants_jobs_are_found_with_no_look_at_those_of_other_tenants_users(s
 
 
 def test_no_job_is_cancelled_before_an_array_that_the_pace_has_put_off(served):
-    alice, real, tries = served.client("alice"), pacing.check, []
+    alice, real, tries = served.client("alice"), pacing.check, {}
     first = alice.submit(HELD).job
     follower = alice.submit(JobSpec(("train",), array="0-1", dependency=f"afterany:{first}")).job
 
     def check(state, *arguments):
-        tries.append(state.jobs[first].cancelled)
-        if len(tries) < 3:
+        tries[state.ledger.position] = state.jobs[first].cancelled
+        if sorted(tries).index(state.ledger.position) < 2:
             raise commands.Refused("retry_later", "alice has just changed very many jobs")
         real(state, *arguments)
 
     with patch.object(pacing, "check", check):
         list(cancel_each(alice, [follower, first], "pending"))
-    assert tries == [False] * 3
+    assert list(tries.values()) == [False] * 3
     assert [alice.status(job).state for job in (first, follower)] == ["cancelled"] * 2
