@@ -100,11 +100,11 @@ def test_it_hangs_up_where_it_was_only_after_the_log_has_had_time_to_follow_its_
         connection.close("the agent is done with it")
         connection.data_received(frame(NewEpoch(2), AGENT_PROTOCOL))
         connection.send(DoorFound())
-        assert not (heard or transport.method_calls)
-        loop.time = lambda: AGENT_SILENT_S - PING_EVERY_S
-        for _ in range(2):
-            await asyncio.sleep(0)
-        assert transport.method_calls == [call.abort()]
+        for now_s, calls in (AGENT_SILENT_S - 0.1, []), (AGENT_SILENT_S, [call.abort()]):
+            loop.time = lambda now_s=now_s: now_s
+            for _ in range(2):
+                await asyncio.sleep(0)
+            assert not heard and transport.method_calls == calls
 
     asyncio.run(move())
 

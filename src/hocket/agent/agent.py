@@ -57,7 +57,6 @@ from hocket.agent.timeouts import (
     LONGEST_ANSWER_S,
     LONGEST_CONNECT_S,
     LONGEST_RETRY_S,
-    MOVE_S,
     TRY_REPLICA_S,
 )
 from hocket.model.api import Problem
@@ -268,9 +267,12 @@ class Agent:
         ]
 
     async def _leave_for_a_relay(self, connection: Connection, better: Sequence[Door]) -> None:
-        """Its server must not seem silent meanwhile. A few such at a time hold up any wide job."""
+        """Its server must not seem silent meanwhile. A few such at a time hold up any wide job.
+
+        So the log gets as long to follow as if this agent had died, which is noticed no later.
+        """
         self._better_door = self._sought = await first_to_greet(better)
-        connection.close(f"{self._better_door} answers", linger_s=MOVE_S)
+        connection.close(f"{self._better_door} answers", linger_s=AGENT_SILENT_S)
 
     def _choose(self, replicas: Iterator[Door]) -> Door:
         """The next replica to try: one that has not just failed, if there is any."""
