@@ -1,6 +1,7 @@
 """A new leader goes on leading while it briefs its planner, and is not crowded out."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
@@ -12,6 +13,7 @@ import pytest
 from hocket.model.planning import Fact, JobView
 from hocket.scheduler.planning import driver
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
+from hocket.scheduler.timeouts import NEW_PLANNER_S
 from tests.scheduler.core.driver import Driver
 
 FACTS = 5_000
@@ -52,9 +54,18 @@ def test_other_work_has_its_turn_after_every_few_jobs(monkeypatch: pytest.Monkey
 
 
 @pytest.mark.parametrize(
-    ("leading", "others_s", "longest"), [(True, 2**-6, 1562), (True, 9, 5000), (False, 9, 250)]
+    ("leading", "decides_for_s", "others_s", "longest"),
+    [
+        (True, None, 2**-6, 1562),
+        (True, None, 9, 15_000),
+        (False, None, 9, 250),
+        (True, NEW_PLANNER_S / 2, 9, 15_000),
+        (True, 2 * NEW_PLANNER_S, 9, 1_000),
+    ],
 )
-def test_only_a_leader_takes_longer_turns_on_a_busy_thread(leading, others_s, longest) -> None:
+def test_only_a_new_leader_takes_long_turns_on_a_busy_thread(
+    leading, decides_for_s, others_s, longest
+) -> None:
     turns, made = count(1), Counter[int]()
 
     def nothing() -> Iterator[None]:
@@ -68,5 +79,7 @@ def test_only_a_leader_takes_longer_turns_on_a_busy_thread(leading, others_s, lo
 
     follower, leadership, turn = Mock(state=Driver().state), Mock(leading=leading), 0
     planning = driver.Planning(Mock(), follower, leadership, Mock(), Mock(), thread_s)
+    if decides_for_s:
+        planning._deciding_in, planning._taken_over_s = 1, time.monotonic() - decides_for_s
     asyncio.run(planning._next_round_of(nothing()))
     assert max(made.values()) == longest

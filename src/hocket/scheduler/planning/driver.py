@@ -76,7 +76,7 @@ FACTS_A_ROUND = 2_000
 MOST_FACTS_AHEAD = 5_000  # about a quarter of a second of the planner's
 SHORTEST_SLICE = 250  # records in one turn of the event loop
 LONGEST_USUAL_SLICE = 1_000  # while jobs can start, and people wait for their answers
-LONGEST_SLICE = 5_000  # between slices the leader appends to the log, and so stays one
+LONGEST_SLICE = 15_000  # between slices the leader appends to the log, and so stays one
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
 FAILURES_BORNE = 3  # within `BEST_FIT_S`; after these, jobs are placed by best-fit for that long
 
@@ -111,7 +111,7 @@ class Planning:
         self._answered_s = -math.inf
         self._awaited_s = math.inf  # since when a job may have waited only for that
         self._measured: dict[str, tuple[Measurement, Report | None]] = {}
-        self._takeovers = 0
+        self._takeovers, self._taken_over_s = 0, -math.inf
         self._explanations = Explanations()
         self._wake = asyncio.Event()
 
@@ -278,7 +278,7 @@ class Planning:
         state, leading = self._log_follower.state, self._leadership.leading
         if leading:
             self._deciding_in, self._tick_s = state.ledger.epoch, -math.inf
-            self._takeovers += 1
+            self._takeovers, self._taken_over_s = self._takeovers + 1, timeouts.now_s()
             await self._tell(self._with_flows_due(self._feed.take_over(state)))
             return
         await self._tell(self._with_flows_due(self._feed.take(state)))
@@ -321,13 +321,18 @@ class Planning:
                 await next_slice()
                 leading = self._leadership.leading
                 earned = int((self._thread_s() - rested_s) / timeouts.A_VIEW_S) if leading else 0
-                most = LONGEST_SLICE if self._deciding_in is None else LONGEST_USUAL_SLICE
+                most = LONGEST_SLICE if self._is_catching_up() else LONGEST_USUAL_SLICE
                 steps = min(max(earned, SHORTEST_SLICE), most)
             if size >= FACTS_A_ROUND and (
                 size >= MOST_FACTS_AHEAD or not (leading and playing) or playing.done()
             ):
                 break
         return some
+
+    def _is_catching_up(self) -> bool:
+        """After an outage every server changes twice, and nothing starts until that is told."""
+        is_new = timeouts.now_s() < self._taken_over_s + timeouts.NEW_PLANNER_S
+        return self._deciding_in is None or is_new
 
     async def _plan(self) -> None:
         """Holds a round if there is news or a tick is due, and then answers a `why` question."""

@@ -88,9 +88,10 @@ def end_of(job: Job, now_s: float) -> Ended | None:
 
 def server_view(server: Server) -> ServerView:
     """It names no server, so that equal views can be merged."""
-    is_only_silent = server.state == "silent" and replace(server, replica=0).usable
-    silent_s = server.silent_since_s if is_only_silent else None
-    return ServerView((), server.usable, silent_s, *server.equipment, server.state == "silent")
+    if server.state != "silent":
+        return ServerView((), server.usable, None, *server.equipment, False)
+    silent_s = server.silent_since_s if replace(server, replica=0).usable else None
+    return ServerView((), False, silent_s, *server.equipment, True)
 
 
 def quotas(state: State) -> dict[str, int]:
