@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import force_setattr
@@ -21,6 +22,7 @@ from hocket.scheduler.timeouts import (
     RUSH_AWAITED_BRIEFLY_S,
 )
 from hocket.store.layout import DRAFT_KEY, MANIFEST_KEY, open_manifest
+from tests.scheduler.core.driver import Driver
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
 
@@ -135,6 +137,25 @@ def test_a_rush_that_follows_a_start_puts_off_the_first_snapshot_only_briefly(si
     assert not any(node.replica.peers.digests for node in nodes)
     site.run(3 * COMPARE_S)
     assert site.saved
+
+
+@pytest.mark.parametrize("entries", [2, 20])
+def test_entries_that_came_early_are_applied_a_few_in_a_turn(entries):
+    async def story():
+        driver, applied, by_turn = Driver(), [], []
+        for _ in range(entries):
+            driver.do()
+        follower = log_follower.LogFollower(Mock(), applied.append, lambda: len(applied) * 0.1)
+        for entry in driver.entries[1:]:
+            follower.absorb(entry)
+        follower.absorb(driver.entries[0])
+        taking = asyncio.create_task(follower._take_early())
+        while not taking.done():
+            by_turn.append(len(applied) - sum(by_turn))
+            await asyncio.sleep(0)
+        assert len(applied) == len(driver.entries) and max(by_turn) == 1
+
+    asyncio.run(story())
 
 
 def test_an_entry_that_holds_up_every_replica_deposes_nobody(site):

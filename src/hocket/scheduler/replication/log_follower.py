@@ -13,7 +13,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -323,7 +323,7 @@ class LogFollower:
                     return False
             if self.current_s == -math.inf and self.position == head:
                 self.advanced_s = read_s  # the log may have stood still all through its start
-            self._take_early()
+            await self._take_early()
             if (self.position, self.state.ledger.epoch) == (position + 1, epoch):
                 # A leader that died while appending leaves one entry, which is no sign of life.
                 self.advanced_s = max(
@@ -341,13 +341,14 @@ class LogFollower:
             self._advanced.clear()
             await timeouts.wait(self._advanced, left_s)
 
-    def _take_early(self) -> None:
-        while self._early:
-            self._take_if_next(self._early.popleft(), stands=True)
+    async def _take_early(self) -> None:
+        """With those that come meanwhile."""
+        early = iter(lambda: self._early.popleft() if self._early else b"", b"")
+        await self._take_in_turns(early, stand=True)
 
     async def _settle(self, held: _Held) -> None:
         """Takes one step towards applying the last entry, or learning that it is void."""
-        self._take_early()
+        await self._take_early()
         is_due = self._in_a_hurry or now_s() - held.since_s > WORD_AWAITED_S
         if self._held is held and (is_due or self.current_s == -math.inf):
             if await self._log.join_appliers(held.entry) and self._held is held:
@@ -364,15 +365,18 @@ class LogFollower:
         self._entries_a_read = min(2 * limit, MOST_ENTRIES_A_READ)
         if entries and is_earlier_entry(entries[0]):
             return await self._load(await self._log.manifest())
+        await self._take_in_turns(entries)
+        return bool(entries)
+
+    async def _take_in_turns(self, entries: Iterable[bytes], stand: bool = False) -> None:
         since, began_s, turn_s = self.applied, self.thread_s(), timeouts.REPLAY_TURN_S
         for entry in entries:
-            self._take_if_next(entry)
+            self._take_if_next(entry, stand)
             rested_s = self.thread_s()
             if rested_s - began_s > turn_s or self.applied.since(since).size_bytes > BYTES_A_TURN:
                 await asyncio.sleep(0)
                 since, began_s = self.applied, self.thread_s()
                 turn_s = max(timeouts.REPLAY_TURN_S, REPLAYS_SHARE * (began_s - rested_s))
-        return bool(entries)
 
     async def _read_snapshot(self) -> bool:
         manifest = await self._log.manifest()
