@@ -89,6 +89,32 @@ def test_a_proposal_that_fills_an_entry_is_not_passed_over_for_ever() -> None:
     assert [large] in [take(inbox) for _ in range(3)]
 
 
+@pytest.mark.parametrize("own_bytes", [0, 10_000])
+def test_one_users_large_submissions_leave_another_as_many_bytes(own_bytes: int) -> None:
+    inbox, sizes = Inbox(), Counter()
+    add(inbox, (Submit("alice", f"key{n}", SPEC, recipe="x" * 150_000) for n in range(20)))
+    add(
+        inbox,
+        (
+            Submit("bob", f"key{n}", SPEC, recipe="x" * own_bytes)
+            for n in range(500 if own_bytes else 20_000)
+        ),
+    )
+    while sizes["alice"] < 1_000_000:
+        for command in take(inbox):
+            sizes[command.user] += len(msgpack.encode(command))
+    assert 0.75 < sizes["bob"] / sizes["alice"] < 1.5
+
+
+def test_small_proposals_pass_large_ones_of_other_lanes_while_the_log_is_overdrawn() -> None:
+    inbox, large = Inbox(), Submit("alice", "large", SPEC, recipe="x" * 9_000)
+    add(inbox, [large, Submit("alice", "small", SPEC), *map(BULK["submissions"], range(500))])
+    batches = [inbox.take(8_192, ENTRY_WORK_S, is_strict=True) for _ in range(100)]
+    assert max(sum(len(each.proposal) for each in batch) for batch in batches) <= 8_192
+    assert sum(map(len, batches)) == 500
+    assert [command.key for command in take(inbox)] == ["large", "small"]
+
+
 def test_only_submissions_that_have_waited_too_long_are_turned_away() -> None:
     inbox, kept = Inbox(), [BULK[kind](0) for kind in BULK if kind != "submissions"]
     add(inbox, [BULK["submissions"](0), *kept], since_s=1.0)

@@ -1,15 +1,17 @@
 """The proposals that wait at the leader, and which of them go into the next entry.
 
 Bulk work must not hold up everything else. So three *parties* share each entry equally: people, the
-leader's own decisions, and the agents' reports with all the rest. Within a party, *lanes* take
-turns: one for each person, and one each for the planner and the calendar. A lane keeps its order.
+leader's own decisions, and the agents' reports with all the rest. Within a party, *lanes* get equal
+bytes: one for each person, and one each for the planner and the calendar. A lane keeps its order.
 
 Nothing is answered while an entry is applied, so an entry is bounded by its work as well as by its
 bytes. The leader learns from its own entries what a byte of each kind of command costs.
 """
 
-from collections import OrderedDict, defaultdict, deque
-from collections.abc import Iterable
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
+from heapq import heappop, heappush
 from typing import NamedTuple
 
 from msgspec import Raw, Struct, msgpack
@@ -43,6 +45,7 @@ class _Queued(NamedTuple):
     waiting: Waiting
     ticket: int
     kind: str
+    place: int  # in bytes; its party serves the lowest first
 
 
 def _sorted(head: _Head, proposal: Raw) -> tuple[int, str, str]:
@@ -59,57 +62,100 @@ def _sorted(head: _Head, proposal: Raw) -> tuple[int, str, str]:
     return REPORTS, "", head.kind
 
 
+class _Party:
+    """Its lanes get equal bytes, by self-clocked fair queueing."""
+
+    def __init__(self) -> None:
+        self._lanes: dict[str, deque[_Queued]] = {}
+        self._next: list[tuple[int, str]] = []  # a heap of lanes, by their first proposal's place
+        self._skipped: list[tuple[int, str]] = []  # since that did not fit into this entry
+        self._served = 0  # the furthest place so far
+
+    def __bool__(self) -> bool:
+        return bool(self._lanes)
+
+    def add(self, name: str, waiting: Waiting, ticket: int, kind: str) -> None:
+        lane = self._lanes.get(name)
+        place = max(self._served, lane[-1].place if lane else 0) + len(waiting.proposal)
+        if not lane:
+            lane = self._lanes[name] = deque()
+            heappush(self._next, (place, name))
+        lane.append(_Queued(waiting, ticket, kind, place))
+
+    def begin_entry(self) -> None:
+        while self._skipped:
+            heappush(self._next, self._skipped.pop())
+
+    def take(self, most_bytes: float) -> _Queued | None:
+        while self._next:
+            place, name = heappop(self._next)
+            lane = self._lanes[name]
+            if len(lane[0].waiting.proposal) > most_bytes:
+                self._skipped.append((place, name))
+                continue
+            self._served, first = max(self._served, place), lane.popleft()
+            if lane:
+                heappush(self._next, (lane[0].place, name))
+            else:
+                del self._lanes[name]
+            return first
+        return None
+
+    def drop(self, is_unwanted: Callable[[_Queued], bool]) -> list[_Queued]:
+        """From the front of each lane."""
+        dropped = []
+        for lane in self._lanes.values():
+            while lane and is_unwanted(lane[0]):
+                dropped.append(lane.popleft())
+        if dropped:
+            self._lanes = {name: lane for name, lane in self._lanes.items() if lane}
+            self._next = sorted((lane[0].place, name) for name, lane in self._lanes.items())
+            self._skipped.clear()
+        return dropped
+
+
 class Inbox:
     def __init__(self) -> None:
-        self._lanes = [OrderedDict[str, deque[_Queued]]() for _ in PARTIES]  # in turn
-        self._order = deque(PARTIES)  # each is first at times, when a proposal of any size fits
+        self._parties = [_Party() for _ in PARTIES]
+        self._order = deque(self._parties)  # each is first at times, when any proposal fits
         self._byte_s = defaultdict[str, float](lambda: A_COMMAND_BYTE_S)
         self._expected_s = defaultdict[str, float](float)  # of the last batch
 
     def __bool__(self) -> bool:
-        return any(self._lanes)
+        return any(self._parties)
 
     def extend(self, proposals: Iterable[Waiting]) -> None:
         for waiting in proposals:
             proposal = _skim(waiting.proposal)
             party, name, kind = _sorted(proposal.command, waiting.proposal)
-            if (lane := self._lanes[party].get(name)) is None:
-                lane = self._lanes[party][name] = deque()
-            lane.append(_Queued(waiting, proposal.ticket, kind))
+            self._parties[party].add(name, waiting, proposal.ticket, kind)
 
     def take_all(self) -> list[Waiting]:
-        lanes = [lane for party in self._lanes for lane in party.values()]
-        for party in self._lanes:
-            party.clear()
-        return [each.waiting for lane in lanes for each in lane]
+        return [each.waiting for party in self._parties for each in party.drop(lambda _: True)]
 
-    def take(self, most_bytes: int, most_s: float) -> list[Waiting]:
-        """The next entry's. Each party gets one, however long the others' take."""
-        self._order.rotate()
+    def take(self, most_bytes: int, most_s: float, is_strict: bool = False) -> list[Waiting]:
+        """The next entry's. Each party gets one, however long the others' take.
+
+        Unless it `is_strict`, the first may have any size.
+        """
+        self._order.rotate(not is_strict)
         self._expected_s.clear()
-        spent_s = {party: 0.0 for party in self._order if self._lanes[party]}  # of those not done
+        spent_s = dict.fromkeys(filter(None, self._order), 0.0)  # of those that are not done
+        for party in spent_s:
+            party.begin_entry()
         batch, size_bytes, total_s = list[Waiting](), 0, 0.0
         while spent_s:
             party = min(spent_s, key=spent_s.__getitem__)
-            lanes = self._lanes[party]
-            name, lane = next(iter(lanes.items()))
-            own_bytes = len(lane[0].waiting.proposal)
-            is_full = batch and size_bytes + own_bytes > most_bytes
-            if is_full or (spent_s[party] and total_s >= most_s):
+            room_bytes = most_bytes - size_bytes if batch or is_strict else math.inf
+            if (spent_s[party] and total_s >= most_s) or not (first := party.take(room_bytes)):
                 del spent_s[party]
                 continue
-            waiting, _, kind = lane.popleft()
-            own_s = own_bytes * self._byte_s[kind]
-            batch.append(waiting)
+            own_bytes = len(first.waiting.proposal)
+            own_s = own_bytes * self._byte_s[first.kind]
+            batch.append(first.waiting)
             size_bytes, total_s = size_bytes + own_bytes, total_s + own_s
             spent_s[party] += own_s
-            self._expected_s[kind] += own_s
-            if lane:
-                lanes.move_to_end(name)
-            else:
-                del lanes[name]
-                if not lanes:
-                    del spent_s[party]
+            self._expected_s[first.kind] += own_s
         return batch
 
     def learn(self, used_s: float) -> None:
@@ -124,10 +170,7 @@ class Inbox:
 
     def turn_away(self, before_s: float) -> list[int]:
         """Drops the submissions that have waited since then, and returns their tickets."""
-        tickets, lanes = [], self._lanes[PEOPLE]
-        for name, lane in list(lanes.items()):
-            while lane and lane[0].kind == "Submit" and lane[0].waiting.since_s < before_s:
-                tickets.append(lane.popleft().ticket)
-            if not lane:
-                del lanes[name]
-        return tickets
+        late = self._parties[PEOPLE].drop(
+            lambda each: each.kind == "Submit" and each.waiting.since_s < before_s
+        )
+        return [each.ticket for each in late]
