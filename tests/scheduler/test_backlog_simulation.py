@@ -39,7 +39,11 @@ def test_evictions_and_ends_may_take_many_entries(other, reached):
     pytest.fail(f"the backlog was hardly used: {reached}")
 
 
-@pytest.mark.parametrize("seed", [5, 7, 9, 19, 38, 39])
-def test_any_commands_may_come_between_an_end_and_its_booking(seed, reached):
-    check_commands(seed)
-    assert reached["book"]
+@pytest.mark.parametrize("first", range(0, 300, 50))
+def test_any_commands_may_come_between_an_end_and_its_booking(first, reached):
+    """Only some seeds have such an end, and which do changes with the generator."""
+    for seed in range(first, first + 50):
+        check_commands(seed)
+        if reached["book"]:
+            return
+    pytest.fail("no end was booked late")

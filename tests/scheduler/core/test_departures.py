@@ -9,6 +9,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core import backlog
 from hocket.scheduler.core.attempts import departures
 from hocket.scheduler.core.state import commands
+from hocket.scheduler.planning import views
 from tests.scheduler.core.lent_site import BORROWER, ENDED, GRACE_S, LENT_S, WHOLE, LentSite
 from tests.scheduler.invariants import validate
 
@@ -47,7 +48,9 @@ def books(site):
     """All that the borrowers' ends leave behind, but for the dates of the booking itself."""
     jobs = map(site.state.jobs.__getitem__, site.borrowers)
     told = [(it.state, it.totals, it.latest, it.stops, it.ran_s, it.limit_used_s) for it in jobs]
-    return told, site.state.ledger.accounts["alice"].spent
+    ended = (site.state.jobs[it] for it in site.borrowers if not site.state.jobs[it].is_placed)
+    for_the_planner = [views.end_of(job, site.now_s) for job in ended]
+    return told, site.state.ledger.accounts["alice"].spent, for_the_planner
 
 
 @pytest.mark.parametrize("servers", [8, 80])
@@ -138,6 +141,14 @@ def test_a_late_booking_is_the_same_as_a_prompt_one(monkeypatch, spec, end, mean
     were_kept, late = play()
     monkeypatch.setattr(departures, "take", lambda state, reports, *_: reports)
     assert were_kept and play() == (False, late)
+
+
+def test_the_planner_does_not_take_the_wait_for_a_part_of_the_save():
+    site, _ = evicted(spec=SAVER)
+    leave(site, end=SAVED)
+    wait_out(site)
+    ended = views.end_of(site.state.jobs[site.borrowers[0]], site.now_s)
+    assert (ended.how, ended.at_s - ended.stopping_s) == ("saved", GRACE_S)
 
 
 def test_a_job_that_is_cancelled_before_its_end_is_booked_is_charged_and_ends():

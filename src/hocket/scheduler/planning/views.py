@@ -73,17 +73,18 @@ def _placed(job: Job) -> Placed:
 def end_of(job: Job, now_s: float) -> Ended | None:
     """Of its latest attempt, which is over or partly released. None if that never ran."""
     attempt, cause = job.latest, job.stop_cause
+    at_s = (attempt.closed and attempt.closed.gone_s) or now_s  # its booking may have waited
     if cause == "withdrawal":
         return None
     if cause is None:
-        return Ended("finished", now_s)
+        return Ended("finished", at_s)
     if cause == "checkpoint":
-        return Ended("saved", now_s, attempt.stopped_uptime_s)
+        return Ended("saved", at_s, attempt.stopped_uptime_s)
     if cause == "eviction" and job.spec.borrow:
-        return Ended("evicted", now_s, attempt.stopped_uptime_s)
+        return Ended("evicted", at_s, attempt.stopped_uptime_s)
     outages = job.totals.outages
     is_broken = outages.is_open and outages.latest[-1].server is not None
-    return Ended("broken" if is_broken else "failed", now_s, attempt.stopped_uptime_s)
+    return Ended("broken" if is_broken else "failed", at_s, attempt.stopped_uptime_s)
 
 
 def server_view(server: Server) -> ServerView:

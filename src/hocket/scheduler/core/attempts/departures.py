@@ -53,17 +53,14 @@ def _depart(state: State, job: Job, told: Report, held_s: float, loss: float) ->
     if not (seen.exit and row.started and seen.limit_version <= row.limit_version):
         return False
     times = measuring.reported(state, task, seen, report.held_s + held_s, server)
-    has_failed = server.check == "failed"
-    departed = (
-        *server.departed,
-        Departure(task, seen.exit, times, has_failed, report.consumed, loss),
-    )
+    has_failed, now_s = server.check == "failed", state.ledger.uptime_s
+    departure = Departure(task, seen.exit, times, has_failed, report.consumed, loss, now_s)
     others = tuple([other for other in server.tasks if other is not task])
     has_new_orders = number in state.changes.servers
-    state.put_server(number, replace(server, tasks=others, departed=departed))
+    state.put_server(number, replace(server, tasks=others, departed=(*server.departed, departure)))
     if not has_new_orders:
         state.changes.servers.remove(number)
-    state.ledger.departures.setdefault(number, state.ledger.uptime_s + WAIT_S)
+    state.ledger.departures.setdefault(number, now_s + WAIT_S)
     return True
 
 
@@ -94,4 +91,4 @@ def book(state: State, numbers: Iterable[int]) -> None:
         for it in departed:
             measuring.put(state, [(it.task, it.times)])
             ends = [(it.task, it.exit, it.has_failed)]
-            tasks.note_ends(state, ends, it.loss, [it.consumed] if it.consumed else [])
+            tasks.note_ends(state, ends, it.gone_s, it.loss, [it.consumed] if it.consumed else [])

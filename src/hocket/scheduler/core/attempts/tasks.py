@@ -76,11 +76,15 @@ def all_gone(
         others = tuple([other for other in server.tasks if other.job != task.job])
         state.put_server(number, replace(server, tasks=others))
         freed.append((task, end, server.check == "failed"))
-    note_ends(state, freed, loss, consumed)
+    note_ends(state, freed, state.ledger.uptime_s, loss, consumed)
 
 
 def note_ends(
-    state: State, ends: Sequence[tuple[Task, Exit, bool]], loss: float, consumed: Sequence[Consumed]
+    state: State,
+    ends: Sequence[tuple[Task, Exit, bool]],
+    gone_s: float,
+    loss: float,
+    consumed: Sequence[Consumed],
 ) -> None:
     """Of tasks that have left their servers, each with whether its health check had failed."""
     job, rows = state.jobs[ends[0][0].job], {}
@@ -88,7 +92,7 @@ def note_ends(
         row = job.latest.rows[task.node_rank]
         is_unhealthy = row.unhealthy or end.unhealthy or has_failed
         rows[task.node_rank] = replace(
-            row, phase="gone", exit=end, gone_s=state.ledger.uptime_s, unhealthy=is_unhealthy
+            row, phase="gone", exit=end, gone_s=gone_s, unhealthy=is_unhealthy
         )
     job = job.with_attempt(rows=job.latest.rows.put(rows), loss=loss or job.latest.loss)
     if consumed:

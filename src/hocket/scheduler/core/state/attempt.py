@@ -195,6 +195,7 @@ class Closed(Struct, frozen=True, array_like=True, gc=False):
     started_s: float
     lasted_s: float
     warning: str = ""
+    gone_s: float = 0.0  # the uptime when the log had its last exit; 0 if that is not known
 
 
 NO_DECLINES = Declines()
@@ -346,7 +347,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     def without_rows(self) -> "Attempt":
         """What is kept once it is over."""
         progress = bytes(TASK_PROGRESS.index(row.progress) for row in self.rows)
-        closed = Closed(progress, self.started_s, self.lasted_s, self.warning)
+        gone_s = max((row.gone_s for row in self.rows), default=0.0)
+        closed = Closed(progress, self.started_s, self.lasted_s, self.warning, gone_s)
         return replace(self, rows=NO_ROWS, closed=closed, peers=(), lost_peers=(), witnesses=())
 
 

@@ -32,6 +32,7 @@ class Departure(Struct, frozen=True, array_like=True, gc=False):
     has_failed: bool  # its server's health check, at that time
     consumed: Consumed | None
     loss: float  # as in `Attempt`
+    gone_s: float = 0.0  # as in `Row`
 
 
 FORGOTTEN_REPLICA = 1_000_000  # of a power order that stands for any that a restore forgot
