@@ -49,6 +49,14 @@ Add a new page to the table of its part, and mark any page that it supersedes.
 | page | the decision |
 | --- | --- |
 | [time-at-peak](time-at-peak.md) | Where the time goes at 100,000 servers, beside its limits, why servers once returned so slowly, and how 100,000 real agents fit on one machine. |
+| [a-busy-leader](a-busy-leader.md) | A leader that makes progress is not deposed, and bulk work shares the thread and the log. |
+| [evictions-and-ends-in-bulk](evictions-and-ends-in-bulk.md) | Evictions go in steps, and slots are freed before ends are booked. |
+| [orders-and-reports](orders-and-reports.md) | What a job's servers share is made and sent once. |
+| [calendar-at-peak](calendar-at-peak.md) | The calendar's work goes on from cursors. |
+| [the-front-of-the-queue](the-front-of-the-queue.md) | The planner looks only at the jobs that could bear on a decision. |
+| [lending-in-bulk](lending-in-bulk.md) | Borrowers and small owners start without a search of the whole site. |
+| [bookkeeping-at-peak](bookkeeping-at-peak.md) | Digests, cancellations and readings of usage follow the change. |
+| [snapshots-that-keep-up](snapshots-that-keep-up.md) | Snapshots finish under load, and the planner is briefed beside the loading. |
 | [starting-at-peak](starting-at-peak.md) | Snapshots fall due by the time that the log takes to replay, and a briefing gets half of a busy thread. |
 | [cold-start](cold-start.md) | Why a store was slow to come back after a blackout. |
 | [relays](relays.md) | The log names the relay that holds an agent, so a lost replica costs no connection. |
