@@ -42,6 +42,20 @@ The state is that of `bench/run peak`: 100,000 servers, 65,763 running jobs and 
 
 Requests to a starting replica were answered or refused within 4.1 s in over ten starts of three replicas, and mostly within 1 s. For its first 5 s it hangs up on people, who then try another.
 
+## The whole site
+
+Single runs of `bench/run peak` under the profiler, as the changes landed. The site starved itself of cores, by 10 to 32% of the leader's time, and its saved store had a tail that takes 6 s to replay on a quiet machine.
+The storm came about 25 s after the last server was up. Others' changes to the planner and to reports are in these too.
+
+| source | threads | cold start: store up, loaded, elected, first start | storm: loaded, elected, first start |
+| --- | --- | --- | --- |
+| cfee612b | 16 | 13, 19, 29, **over 100** | not run |
+| 0856802b | 16 | 23, 25, 36, **54** | 10, 52, **70** |
+| 029e5e86 | 32 | 11, 12, 24, **44** | 8, 10, **19.5** |
+
+The first starts count from the start of the processes, and the others from their first line of log, 1 to 3 s later. **The targets of 24 and 12 s were not met in these runs.**
+In the last, the planner then stood idle for 4 to 13 s [waiting for news](bugs/planner-hears-of-returning-servers-slowly.md). That was mended afterwards, and not measured again here.
+
 ## Wrong guesses, and worse runs
 
 - **That snapshots should come as soon as they could.** They then took 11 to 26% of a busy leader's thread, to save a replay of 2 s. One now waits until the tail has cost as much as the last did, and makes way for a rush.
@@ -69,7 +83,7 @@ The former leader was away for 20 s: 6 to load, and 14 to replay a long tail. It
 
 ## What stands in the way
 
-- **The planner's intake,** 5 to 8 s, is a flat profile of 55 µs a job. A storm's first start cannot come before it ends, at about 10 s.
+- **The briefing** is about 5 s on each side, in flat profiles. A storm's first start cannot come before it ends, at about 10 s.
 - **Loading** is 3.5 s of one thread, and as flat.
 - **After a blackout** the store copies one disk over the others, which takes 4 to 6 s. Every server is then marked silent before anything starts, and heard again, at 35 µs each way. Half of that is billing.
 - **For about a minute after a cold start** there is no fresh snapshot, since a digest and a snapshot would slow the servers' return. A storm in that minute replays it.

@@ -10,6 +10,7 @@ from msgspec.structs import force_setattr, replace
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.jobs import summary
 from hocket.scheduler.core.state.commands import Submit
+from hocket.scheduler.core.state.snapshot import Image
 from hocket.scheduler.replication import compaction, log_follower
 from hocket.store.layout import MANIFEST_KEY, chunk_key, open_chunk, open_manifest
 from tests.known_bugs import known_bug, the_bug
@@ -113,6 +114,19 @@ def test_one_that_is_alone_notices_bad_memory_with_no_snapshot_due(world, monkey
     PLANTS[plant](nodes[leader].replica.state)
     assert watch(world) == {leader}
     monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 1)
+    check_healed(world)
+
+
+@pytest.mark.parametrize("after_s", [0.5, 2.0, 3.5, 5.0])
+def test_one_that_has_found_itself_wrong_takes_no_sound_one_with_it(world, after_s):
+    """With no third to outvote it."""
+    leader, nodes = world.checks.truth.ledger.leader, world.network.nodes
+    nodes[(leader + 2) % 3].crash()
+    world.timeline.run_until(world.timeline.now_s + 20.0 + after_s)
+    replica = nodes[leader].replica
+    PLANTS["job"](replica.state)
+    nodes[leader].deliver(0.0, lambda it: it.comparison._diverge(Image(it.state), "what it was"))
+    assert watch(world) == {leader}
     check_healed(world)
 
 

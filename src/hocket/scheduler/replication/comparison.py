@@ -169,6 +169,9 @@ class Comparison:
                 self._diverge(sample.image, "any that can be stored")
                 await self._reload()
                 continue
+            if self._must_reload:  # its digest could only unsettle a sound replica
+                await self._reload()
+                continue
             verdict = await self._compare(sample.image.entry, digest)
             if verdict == "diverged" and not self._must_reload:
                 self._diverge(sample.image, "another replica's")
