@@ -41,7 +41,7 @@ Single runs with 2,048 servers, unless a row says otherwise. The machine's load 
 | a slice of orders is bounded by its launches | launches in a turn, with 8 on each server | up to 8,192 | 512 |
 | in a rush, no order only to forget a task, none for a task's own start, and fewer looks at an unchanged status | times that a server's orders are made in a restart | 6 | 4 |
 | an agent moves between relays with no silence | a restart of 4,096 servers amid such moves, s | 14.5 | 5.0 |
-| the search for a reservation's servers sits out a rush | the leader's seconds on it, in a restart at full size | 1.8 | see below |
+| the search for a reservation's servers sits out a rush | the leader's seconds on it, in a restart at full size | 1.8 | not among the next profile's large parts |
 
 ## Decisions
 
@@ -59,3 +59,32 @@ The other two thirds are about 0.3 s of a restart. Relays would have to read ord
 - That tickets made a launch dear. Sealing is a fifth of an order, and the rest is flat.
 - That orders were most of a restart. In the first timeline at full size, the leader spent more on replacing the fenced server in a reservation than on orders. A follower spent a second on its first digest, and every phase waits for the slowest replica.
 - That a small site's slow restart was load. Its threads were idle, and waited for agents that were changing relays.
+- That 2 s would do for the log to follow an agent's move. In a rush it did not.
+
+## At full size
+
+Single runs of `bench/run peak` with a profiler, on a machine that others kept busy. The leader waited for a core up to 38% of the time, and each restart came within a minute of a cold start.
+
+| source | `wide_restart_s` | `wide_set_s` | what else held it up |
+| --- | --- | --- | --- |
+| cfee612b | 22.7 | | the planner's rounds, of up to 8 s |
+| with bulk reports and shared lists | 10.2, 10.5 | 21.1, 25.6 | the search for a reservation's servers, the first digest, and usage for the hour |
+| with work put off in a rush | 10.7 | no figure: the site had collapsed | 4 s of the first digest on each replica, 2 s of a snapshot, and three refused placements |
+
+**The restart's target of 3.5 s is not met, and no run has shown it on a site at rest.** The one try at that had a core for a fifth of the time. The last two fixes for moves came after these runs.
+
+## What stands in the way
+
+A follower's thread in the restart of 10.5 s, by samples with their times, until the last task's start was in the log:
+
+| | s |
+| --- | --- |
+| making and sending orders | 1.4 |
+| applying: the exits 0.55, the attempt's end 0.25, the placement 0.15, readiness 0.2, starts 0.25 | 1.4 |
+| hearing statuses | 1.1 |
+| the planner's views, proposing reports, and the calendar's look at the new attempt | 1.0 |
+
+- **The phases do not overlap, and each waits for the slowest replica.** The changes since then should take about 1 s off that sum. With the fence's 0.5 s and the planner's round, that leaves about 4 s on this machine, by estimate.
+- **Two entries grow with the job:** its last exit and its placement. At 0.15 to 0.3 s each, they alone can break the bystanders' 250 ms.
+- **The profiles are flat.** The next gains are relays that make launches (0.3 s), and rows that are kept as columns.
+- **Upkeep after a cold start does not yield.** The first digest and snapshot bound the next replay, and so run on through a rush.

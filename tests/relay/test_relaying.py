@@ -41,6 +41,7 @@ from hocket.scheduler.agents.relay_messages import LISTS_KEPT, RecentLists
 from hocket.scheduler.agents.relays import Relays
 from hocket.scheduler.agents.roll_call import RollCall
 from hocket.scheduler.agents.sessions import Sessions
+from hocket.scheduler.core.attempts import departures
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.telemetry.loops import LoopTelemetry
@@ -194,6 +195,30 @@ async def test_a_new_home_costs_no_connection_and_no_entry(scene):
         assert not host.wire.closed
         assert host.got(NewEpoch) == [NewEpoch(scene.site.state.ledger.epoch)]
         assert host.got(Pong)[-1].epoch == scene.site.state.ledger.epoch
+
+
+@pytest.mark.parametrize("ends", [True, False])
+def test_a_relay_does_not_move_back_during_a_wide_start_unless_that_never_ends(ends, monkeypatch):
+    monkeypatch.setattr(timeouts, "RELAY_PUT_OFF_S", 2 * timeouts.RELAY_CALM_S)
+    monkeypatch.setattr(departures, "WIDE_START", 2)
+
+    @in_a_scene
+    async def story(scene):
+        scene.homes[0].link.close()
+        await scene.wait(5)
+        scene.site.place(job := scene.site.submit(JobSpec(("train",), 16)), 0, 1)
+        scene.homes[0] = back = Home(scene, 0, scene.site)
+        await scene.wait(timeouts.RELAY_CALM_S + 5)
+        assert (len(back.sessions), len(scene.homes[1].sessions)) == (0, 3)
+        if ends:
+            for number in 0, 1:
+                scene.hosts[number].say(
+                    replace(scene.hosts[number].status, tasks=(TaskStatus(job, 1),))
+                )
+        await scene.wait(10 if ends else timeouts.RELAY_CALM_S)
+        assert len(back.sessions) == 3
+
+    story()
 
 
 @in_a_scene

@@ -32,6 +32,7 @@ class Relay:
         self._home: Uplink | None = None
         self._in_touch_s = -math.inf
         self._hailed_s = -math.inf
+        self._rushed_s = -math.inf  # when a replica last said so
         self._is_cut_off = False  # it has found so, and has had no home since
         self._takes_any_home = True  # after an outage, until a better one is back
         self._ran_s = math.inf  # when it last looked at its links
@@ -103,6 +104,8 @@ class Relay:
                 self.collector.receive(item)
             elif isinstance(item, Hailed):
                 link.admitted = item.relays
+                if item.is_rushed:
+                    self._rushed_s = now_s()
                 if item.relay_pass:
                     link.relay_pass = item.relay_pass
                     self._choose_pass()
@@ -124,7 +127,13 @@ class Relay:
         if self._home and self._home in heard[1:]:  # one that it prefers is back
             calm_s = now_s() - max(heard[0].opened_s, self._moved_s)
             is_early = self._takes_any_home and not self.agents.are_all_joined
-            if calm_s > timeouts.RELAY_CALM_S or is_early:
+            is_rushed = (
+                now_s() - self._rushed_s < timeouts.RELAY_SILENT_S
+            )  # a move would add to that
+            if (
+                calm_s > (timeouts.RELAY_PUT_OFF_S if is_rushed else timeouts.RELAY_CALM_S)
+                or is_early
+            ):
                 self._takes_any_home = False
                 self._home.close()
         if self._home and self._home.closed:

@@ -8,7 +8,9 @@ import pytest
 
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired, lacks_a_gone_peer
+from hocket.scheduler.core.state.commands import Detached
 from hocket.scheduler.core.state.job import Job
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.wide_jobs import ENDS, Site
 from tests.scheduler.growth.work import work_of
 
@@ -56,6 +58,17 @@ def test_a_first_lost_server_is_announced_at_once_and_a_later_one_at_the_next_pi
     site.fence(1)
     assert lacks_a_gone_peer(site.state, launch)
     assert desired(site.state, 0).launches[0].lost_peers == (1, 2)
+
+
+@known_bug("a placement is refused if any one of its servers has just fallen silent")
+def test_a_wide_job_is_placed_while_its_servers_take_turns_to_be_silent_for_a_moment(site):
+    job = site.submit(JobSpec(("train",), 32))
+    for number in range(4):
+        site.do(Detached(0, (number,)))  # after the planner has chosen
+        site.place(job, 0, 1, 2, 3)
+        site.report(number)
+    with the_bug():
+        assert site.state.jobs[job].is_placed
 
 
 def test_what_belongs_to_an_attempt_stays_out_of_the_job():

@@ -85,6 +85,7 @@ class Hailed(_Item, frozen=True):
     now_s: float  # Unix time
     relays: frozenset[Credential]  # that the replica has admitted, since no relay knows revocations
     relay_pass: RelayPass | None = None  # if a new one is due
+    is_rushed: bool = False  # thousands of servers are changing, or are about to
 
 
 class Shares(_Item, frozen=True):

@@ -97,7 +97,8 @@ class RelayLink(Batching[list[Up], Down]):
                     self.replica.relays.note_life(self._relay, life)
                     self.unreached = unreached
                     admitted = frozenset(it.credential for it in self.replica.relays.links.values())
-                    self.put(items.Hailed(sent_s, self.replica.clock(), admitted, self._new_pass()))
+                    date_s, is_rushed = self.replica.clock(), self.replica.sessions.is_rushed
+                    self.put(items.Hailed(sent_s, date_s, admitted, self._new_pass(), is_rushed))
                 case items.Doubted(servers) if self.is_home:
                     self.replica.sessions.doubt(FIRST_RELAY + self._relay, servers)
                 case items.Roll():
