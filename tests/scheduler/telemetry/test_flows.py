@@ -66,6 +66,7 @@ def test_another_replica_can_brief_its_planner_from_what_was_shared() -> None:
 
 
 @patch("hocket.scheduler.replication.peers.now_s", lambda: 0.0)
+@patch("hocket.scheduler.replication.stalls.now_s", lambda: 0.0)
 def test_a_replica_is_sent_the_flows_once_each_time_that_it_begins_to_listen() -> None:
     site, job, _, _ = running_gang()
     send = Mock()
