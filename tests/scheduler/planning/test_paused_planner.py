@@ -7,13 +7,18 @@ import pytest
 
 from hocket.scheduler.planning import planner_process
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerProcess, Round
-from hocket.scheduler.timeouts import PLANNER_HUNG_S
+from hocket.scheduler.timeouts import PLANNER_HUNG_S, PLANNER_STARVED_S
 
 
 @pytest.mark.parametrize(
     ("step_s", "starved", "killed_after_s"),
-    [(0.25, 0.0, PLANNER_HUNG_S), (0.25, 0.5, 2 * PLANNER_HUNG_S), (60.0, 0.0, 4_800.0)],
-    ids=["stopped or looping", "with half a core", "its replica keeps being paused"],
+    [
+        (0.25, 0.0, PLANNER_HUNG_S),
+        (0.25, 0.5, 2 * PLANNER_HUNG_S),
+        (0.25, 1.0, PLANNER_HUNG_S + PLANNER_STARVED_S),
+        (60.0, 0.0, 4_800.0),
+    ],
+    ids=["stopped or looping", "with half a core", "with none", "its replica keeps being paused"],
 )
 def test_when_a_planner_that_does_not_answer_is_killed(
     step_s: float, starved: float, killed_after_s: float, monkeypatch: pytest.MonkeyPatch
@@ -40,4 +45,4 @@ def test_when_a_planner_that_does_not_answer_is_killed(
     monkeypatch.setattr(planner_process._Host, "play", never)
     monkeypatch.setattr(planner_process._Host, "starved_s", lambda _: starved * now_s)
     asyncio.run(play())
-    assert killed_after_s <= now_s <= killed_after_s + 3 * step_s
+    assert killed_after_s - step_s <= now_s <= killed_after_s + 3 * step_s

@@ -21,6 +21,7 @@ from hocket.scheduler.timeouts import (
     FIRST_ROUND_S,
     HEARTBEAT_S,
     PLANNER_HUNG_S,
+    PLANNER_STARVED_S,
     SECOND_PLANNER_S,
 )
 from hocket.site import linux
@@ -111,8 +112,8 @@ class _Host:
 class _Patience:
     """Ends a wait after so much time in which the planner could have answered.
 
-    That leaves out a pause of this process, after which the answer may only be unread, and the time
-    that the planner has waited for a core. One that is stopped or blocked waits for none.
+    That leaves out a pause of this process, after which the answer may only be unread, and, up to a
+    bound, the planner's waits for a core. One that is stopped or blocked waits for none.
     """
 
     def __init__(self, wait: asyncio.Timeout, limit_s: float, starved_s: Callable[[], float]):
@@ -122,11 +123,12 @@ class _Patience:
     def close(self) -> None:
         self._timer.cancel()
 
-    def _look(self, before_s: float | None) -> None:
+    def _look(self, at_first_s: float | None) -> None:
         loop, starved_s = asyncio.get_running_loop(), self._starved_s()
-        self._left_s -= HEARTBEAT_S - (0.0 if before_s is None else starved_s - before_s)
-        if self._left_s > 0:
-            self._timer = loop.call_later(HEARTBEAT_S, self._look, starved_s)
+        at_first_s = starved_s if at_first_s is None else at_first_s
+        self._left_s -= HEARTBEAT_S
+        if self._left_s + min(starved_s - at_first_s, PLANNER_STARVED_S) > 0:
+            self._timer = loop.call_later(HEARTBEAT_S, self._look, at_first_s)
         else:
             self._wait.reschedule(loop.time())
 
