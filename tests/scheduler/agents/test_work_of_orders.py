@@ -13,7 +13,7 @@ from hocket.scheduler.agents import reporter
 from hocket.scheduler.agents.fan_out import WORK_A_TURN
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.timeouts import RUSH_SAT_OUT_S
+from hocket.scheduler.timeouts import RELIST_EVERY_S, RUSH_SAT_OUT_S
 from tests.scheduler.agents.relayed_site import WHOLE, Site
 from tests.scheduler.growth.work import work_of
 
@@ -72,6 +72,20 @@ async def test_parts_on_standby_are_not_told_as_each_of_the_others_gets_its_plac
         await site.settle()
     assert {site.state.jobs[job].state for job in jobs} == {"running"}
     assert site.hosts[1].heard - before == 3, "stand by, begin, and all have begun"
+
+
+@in_a_loop
+async def test_a_small_set_hears_of_a_parts_end_with_no_pause():
+    site, jobs = await running_set(16)
+    site.do(commands.Cancel(jobs[0], "alice"))
+    await site.settle()
+    for host in site.hosts[:WIDTH]:
+        host.let_go()
+    began_s = site.now_s
+    await site.settle(step_s=0.001)
+    assert site.now_s - began_s < RELIST_EVERY_S
+    for host in site.hosts[WIDTH:]:
+        assert [part.index for part in host.agent.launches[0].parts] == [*range(1, 16)]
 
 
 @in_a_loop
