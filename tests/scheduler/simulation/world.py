@@ -122,7 +122,7 @@ class World:
         timeline.run_until(FAULTS_S + self.healing_s)
         while self.checks.truth.active_bytes and timeline.now_s < FAULTS_S + HEALED_WITHIN_S:
             timeline.run_until(timeline.now_s + 5.0)
-        if self._stops or self.checks.truth.set_aside:  # until nothing is set aside
+        if self._stops or self._is_any_rightly_set_aside():  # until nothing is set aside
             timeline.run_until(timeline.now_s + self._set_aside_for_s())
         timeline.run_until(timeline.now_s + 5.0)
         for _ in range(10):  # a further entry may be written meanwhile
@@ -183,6 +183,18 @@ class World:
         """Unlike the planner, a user may ask again just after a decline."""
         if jobs := [job.id for job in replica.state.placed() if job.declined_stops]:
             await replica.write(commands.Requeue(self.random.choice(jobs), "admin"))
+
+    def _is_any_rightly_set_aside(self) -> bool:
+        """By the jobs' own records: three attempts of two users failed on each such server."""
+        truth = self.checks.truth
+        failed = [(job, it) for job in truth.jobs.values() for _, it in job.earlier]
+        failed += [(job, job.latest.placement) for job in truth.by_state["failed"].values()]
+        for number in truth.set_aside:
+            users = [
+                job.user for job, placement in failed if placement and number in placement.servers
+            ]
+            assert len(users) >= 3 and len(set(users)) >= 2, "P11: set aside with no cause"
+        return bool(truth.set_aside)
 
     def _set_aside_for_s(self) -> float:
         truth = self.checks.truth
