@@ -132,3 +132,11 @@ def test_jobs_that_span_racks_are_not_searched_for_one_by_one(monkeypatch):
     assert len(site.planner.running) == 60
     with the_bug():
         assert work["place"] <= 40
+
+
+def test_nor_while_the_free_slots_of_lent_servers_hold_them_all():
+    site = site_of(16)
+    old = (lent(f"old {n}", [n], -HOUR_S, slots=range(7)) for n in range(150))
+    site.tell(*old, *(lent(f"new {n}", [n], -1.0) for n in range(150, 400)))
+    site.tell(*owners(150, (1,)))
+    assert len(site.planner.running) == 150 and not site.evicted

@@ -48,6 +48,7 @@ class Rush:
         self._quota_left = quota_left
         self._lines: dict[UsersLine, Request] = {}  # with the first of each
         self._cheapest: dict[ServerSet, Cheapest] = {}  # by the servers that are closed
+        self._holes: dict[tuple[ServerSet, int], list[int]] = {}  # likewise, and by size
         self._shared: list[int] = []  # the server that the last small job went to
         self._effort = 0
 
@@ -119,6 +120,7 @@ class Rush:
         promises = [it for it in (promise, promise and window.above) if it]
         wanted = min(room, math.ceil(sum(job.accelerators for job in jobs) / slots.width))
         self._cheapest, self._shared, self._effort, taken = {}, [], 0, set[int]()
+        self._holes = {}
         for job in jobs:
             entry = window.get(job.name) or Entry(job, slots.servers_for(job.accelerators))
             most = min([room, *(it.spare_for(job) for it in promises)])
@@ -137,7 +139,24 @@ class Rush:
                 each.follow(servers, [server for it in wide for server in it.placement.servers])
             if job.accelerators < slots.width:
                 self._shared = servers
-        self._cheapest = {}
+        self._cheapest, self._holes = {}, {}
+
+    def _hole(self, closed: ServerSet, size: int, held: Ints) -> int | None:
+        """The fullest part-used server on which a small job would evict nobody."""
+        slots, borrowers = self._slots, self._site.borrowers
+        if (holes := self._holes.get((closed, size))) is None:
+            vacant = borrowers.vacant_slots()
+            is_hole = (size <= vacant) & (vacant < slots.width) & ~flags_of(closed, len(vacant))
+            servers = is_hole.nonzero()[0]
+            holes = servers[vacant[servers].argsort(kind="stable")][::-1].tolist()
+            self._holes[closed, size], self._effort = holes, self._effort + 1
+        while holes:
+            server, rack = holes[-1], slots.rack_of[holes[-1]]
+            is_held = slots.is_idle[server] and slots.idle_counts[rack] <= held[rack]
+            if slots.free_counts[server] - borrowers.lent[server] >= size and not is_held:
+                return int(server)
+            holes.pop()
+        return None
 
     def _place(self, entry: Entry, held: Ints, wanted: int) -> Candidate | None:
         """A small job joins others, unless its part of another server would cost less."""
@@ -156,6 +175,8 @@ class Rush:
         )
         if cost_s <= size:  # any borrowers there are leaving
             return Candidate.on_one_server(server)
+        if size < slots.width and (hole := self._hole(closed, size, held)) is not None:
+            return Candidate.on_one_server(hole)
         if closed not in self._cheapest:
             is_open = slots.is_idle & ~flags_of(closed, len(slots.is_idle))
             most = slots.idle_counts - held
