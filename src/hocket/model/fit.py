@@ -87,7 +87,10 @@ def _outside_its_reservation(job: Request, scene: Scene) -> Iterator[Bar]:
 def _in_the_way(job: Request, scene: Scene, maintenance: bool) -> Iterator[Bar]:
     for entry in binding(own_of(job, scene.calendar, scene.now_s), scene.calendar):
         closes_s = entry.start_s - scene.stay_s
-        is_near = any(closes_s <= scene.now_s + it < entry.end_s for it in entry.clocks_s)
+        # Its own may be over by the date, and on by another clock.
+        is_own = entry.is_meant_by(job) and entry.admits(job.tenant, job.user)
+        opens_s = entry.start_s if is_own else entry.end_s
+        is_near = any(closes_s <= scene.now_s + it < opens_s for it in entry.clocks_s)
         if is_near and entry.maintenance == maintenance:
             yield Bar(scene.servers_of(entry), partial(_why_closed, job, scene, entry), entry)
 

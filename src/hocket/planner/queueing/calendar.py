@@ -125,7 +125,7 @@ class Calendar:
         lead_s = self.lead_s(request)
         near = bisect_left(self._starts, True, key=lambda it: it[0] - lead_s > at_s + it[1])
         over = bisect_left(self._ends, True, key=lambda it: it[0] > at_s + it[1])
-        own = own_of(request, self.entries, at_s) if request.reservation else None
+        own = own_of(request, self.entries, -math.inf) if request.reservation else None
         key = near, over, request.borrow, own and (own.name, at_s)
         if (closed := self._closed.get(key)) is None:
             if len(self._closed) >= ANSWERS_KEPT:
