@@ -12,6 +12,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import (
     Cancel,
     Decided,
+    Fence,
     MakeWay,
     Once,
     Proposal,
@@ -61,6 +62,12 @@ def test_the_calendar_waits_for_no_bulk_work(kind) -> None:
     inbox, make_way = Inbox(), MakeWay("1", 1)
     add(inbox, [*map(BULK[kind], range(5_000)), make_way])
     assert make_way in take(inbox)
+
+
+def test_a_fence_passes_no_report() -> None:
+    inbox, fence = Inbox(), Once("operator", None, Fence(9, "boot", "off"), "admin")
+    add(inbox, [*map(BULK["reports"], range(10)), fence])
+    assert take(inbox)[-1] == fence
 
 
 def test_hundreds_of_users_leave_the_agents_their_third() -> None:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from msgspec import Raw, Struct, msgpack
 
-from hocket.scheduler.core.state.commands import Cancel, Decided, Once, Proposal
+from hocket.scheduler.core.state.commands import Cancel, Decided, Fence, FenceAll, Once, Proposal
 from hocket.scheduler.replication.waiting import Waiting
 from hocket.scheduler.timeouts import A_COMMAND_BYTE_S, ENTRY_NOISE_S, LEAST_A_BYTE_S, MOST_A_BYTE_S
 
@@ -55,6 +55,8 @@ def _sorted(head: _Head, proposal: Raw) -> tuple[int, str, str]:
     if head.kind == "MakeWay":
         return DECISIONS, "calendar", head.kind
     match _decode(proposal).command if head.kind in ("Once", "Cancel", "Decided") else None:
+        case Once(command=Fence() | FenceAll()):  # it must not pass its server's last report
+            return REPORTS, "", "Fence"
         case Once(by=by, command=command) | (Cancel(by=by) as command):
             return PEOPLE, by, type(command).__name__
         case Decided(decision=decision):
