@@ -9,7 +9,7 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from hocket.agent.shim.after_save import AfterSave
-from hocket.agent.shim.checkpoint_path import search_named_paths
+from hocket.agent.shim.checkpoint_path import names_its_sources, search_named_paths
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, python, train
 from tests.agent.shim.test_whole_saves import ARCHIVES, LOOP
 from tests.agent.shim.test_wrappers import in_each_way
@@ -267,6 +267,8 @@ def test_a_monitor_that_fails_or_stays_is_no_failed_save(start, tmp_path, handle
         ("open('saves/weights', 'w')", COPY, False),
         ("__import__('os').remove('saves/more')", COPY, False),
         ("None", "cp -r $(printf %ss save) kept", False),  # where it saves is not known
+        ("open('saves/weights', 'w')", "sh copy.sh shared", False),  # which has a file too
+        ("open('saves/weights', 'w')", "cp -r $(printf %ss save) shared kept", False),
     ],
 )
 def test_a_handler_s_error_spoils_no_save_that_it_is_seen_to_leave_alone(
@@ -274,7 +276,9 @@ def test_a_handler_s_error_spoils_no_save_that_it_is_seen_to_leave_alone(
 ):
     program = LEAVES_ON_TERM.replace("sys.exit({})", f"({handler}, sys.exit(1))")
     (tmp_path / "leaves.py").write_text(program)
-    script = f"{HAS_SAVED}; touch saves/more; sleep 0.1; {sys.executable} leaves.py"
+    (tmp_path / "copy.sh").write_text(COPY)
+    files = f"mkdir shared; touch shared/config; {HAS_SAVED}; touch saves/more"
+    script = f"{files}; sleep 0.1; {sys.executable} leaves.py"
     job = start(script, after_save=copy, stoppable=False, trainer="leaves.py")
     assert ("a save had failed" not in job.cancel().fault) == job.has("kept") == is_kept
 
@@ -295,3 +299,18 @@ def test_a_monitor_does_not_let_half_a_fetch_be_copied(start):
     job.cancel()
     with the_bug():
         assert not job.has("kept")
+
+
+@pytest.mark.parametrize(
+    ("command", "is_plain"),
+    [
+        ('new=/a.$N; trap "rm -rf $new" EXIT\n cp -r $S/. $new 2>&1 || :  # whole', True),
+        ("rsync -a ./saves/ /shared", True),
+        ("rsync -a . /shared", False),
+        ("cp -r ./ /shared", False),
+        ("cd saves && cp * /shared", False),
+        ("TO=/shared ./copy", False),
+    ],
+)
+def test_only_a_plain_copy_is_known_to_name_its_sources(command, is_plain):
+    assert names_its_sources(command) == is_plain

@@ -141,3 +141,13 @@ def test_a_refusal_counts_only_until_the_next_leader_may_have_the_submission(epo
         return result.done() and result.result().code == "retry_later"
 
     assert asyncio.run(propose()) == is_refused
+
+
+def test_a_lone_large_script_does_not_wait_for_as_many_bytes_of_every_flood() -> None:
+    inbox, lone = Inbox(), Submit("bob", "k", SPEC, recipe="x" * 900_000)
+    flood = (Submit(f"user{n % 24}", f"key{n}", SPEC, recipe="x" * 3_000) for n in range(24 * 64))
+    add(inbox, [*flood, lone])
+    taken = []
+    while lone not in taken:
+        taken += take(inbox)
+    assert taken.index(lone) < 24 * 12

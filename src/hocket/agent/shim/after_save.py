@@ -21,7 +21,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from hocket.agent.shim.checkpoint_path import search_named_paths
+from hocket.agent.shim.checkpoint_path import names_its_sources, search_named_paths
 from hocket.agent.shim.children import Children
 from hocket.agent.shim.orders import Json, Orders
 from hocket.agent.shim.outcome import describe_exit
@@ -143,8 +143,11 @@ class AfterSave:
     def has_an_untouched_source(self, since_s: float) -> bool:
         """Whether its paths have a file of this attempt, and no change since that time.
 
-        Without such a file it may copy from a path that it does not name.
+        Without such a file it may copy from a path that it does not name. So may a script, and the
+        file may then be only in its destination.
         """
+        if not names_its_sources(self._orders["after_save"]):
+            return False
         return self._search(since_s, with_folders=True) == 1 and self._search(self._began_s) == 0
 
     def _search(self, since_s: float, with_folders: bool = False) -> int | None:

@@ -47,6 +47,9 @@ printf '%s\\n' "$0" | { while read -r _word; do (
     done"; exit 1
 ) && exit 0; done; exit 1; }
 """
+_COPYING_TOOLS = {":", "true", "echo", "trap", "cp", "mv", "rm", "ln", "mkdir", "sync", "rsync"}
+_COPYING_TOOLS |= {"tar", "scp", "rclone", "aws", "gsutil", "gcloud", "azcopy", "s5cmd"}
+_UNNAMED_SOURCE = re.compile(r"""\$\(|`|[\s'"]\.[./]*(?![^\s'";&|])""")  # as `.` is not searched
 _LEADING_VARIABLE = re.compile(r"^\$(?:(\w+)|\{(\w+)\})")  # with no value it leads to the root
 _BETWEEN_WORDS = re.compile(r"[\s;&|()<>=`]+")
 _TICK_S = 0.01  # by which the times of files lag
@@ -105,6 +108,14 @@ def search_named_paths(job: Orders, since_s: float, with_folders: bool = False) 
     script = _SEARCH.replace("{since}", f"{since_s - _TICK_S:.6f}")
     script = script.replace("{kind}", "" if with_folders else "-type f")
     return ["/bin/sh", "-c", script, "\n".join(dict.fromkeys(words)), *_no_logs(job)]
+
+
+def names_its_sources(command: str) -> bool:
+    """Whether it only runs tools that read just the paths in their own words."""
+    command = re.sub(r"[0-9]*>&[0-9-]", "", command)
+    parts = (re.sub(r"^(\s*\w+=\S*)*", "", it).split() for it in re.split(r"[;&|\n]", command))
+    tools = {words[0] for words in parts if words and not words[0].startswith("#")}
+    return tools <= _COPYING_TOOLS and not _UNNAMED_SOURCE.search(command)
 
 
 def _no_logs(job: Orders) -> list[str]:

@@ -82,12 +82,16 @@ async def _cancel_orphan(call: Call[Cancellation], name: str) -> api.JobSummary:
 async def cancel_several(call: Call[Cancellations]) -> Cancelled:
     replica, (found, plain) = call.replica, await _found(call)
     groups = [it for it in _groups(call, found, plain) if _has_work(replica, it)]
-    errors = list[BaseException | None]()
+    errors, until_s = list[BaseException | None](), timeouts.now_s() + timeouts.REQUEST_S / 3
+    has_slow_waves = call.input.state and any(it.array for it in found.values())
     for wave in _waves(replica.state, groups, call.input.state):
         async with call.services.waves:
             writes = (_write_cancellation(call, own) for own in wave)
             errors += await asyncio.gather(*writes, return_exceptions=True)
         if any(it and not (isinstance(it, Refused) and _is_of_one_job(it)) for it in errors):
+            break
+        if any(map(_is_put_off, errors)) or (has_slow_waves and timeouts.now_s() > until_s):
+            errors += [Refused("retry_later", "send it alone")] * (len(groups) - len(errors))
             break
     try:
         for own, error in zip(groups, errors, strict=False):
@@ -183,7 +187,11 @@ async def _as_they_are_now(replica: Replica, found: _Named, brief: set[str]) -> 
 
 
 def _is_of_one_job(refusal: Refused) -> bool:
-    return refusal.problem.code not in ("unavailable", "store_full", "unknown", "retry_later")
+    return refusal.problem.code not in ("unavailable", "store_full", "unknown")
+
+
+def _is_put_off(error: BaseException | None) -> bool:
+    return isinstance(error, Refused) and error.problem.code == "retry_later"
 
 
 async def _write_cancellation(

@@ -21,6 +21,7 @@ from hocket.scheduler.replication.waiting import Waiting
 from hocket.scheduler.timeouts import A_COMMAND_BYTE_S, ENTRY_NOISE_S, LEAST_A_BYTE_S, MOST_A_BYTE_S
 
 PEOPLE, DECISIONS, REPORTS = PARTIES = range(3)
+MOST_BYTES_AHEAD = 16_384  # of each busy lane, before an idle one's proposal, however large
 CORRECTIONS = 0.5, 8.0  # the least and the most by one entry, which something else may have slowed
 
 
@@ -46,6 +47,7 @@ class _Queued(NamedTuple):
     ticket: int
     kind: str
     place: int  # in bytes; its party serves the lowest first
+    end: int  # from which the next of its lane counts
 
 
 def _sorted(head: _Head, proposal: Raw) -> tuple[int, str, str]:
@@ -78,11 +80,12 @@ class _Party:
 
     def add(self, name: str, waiting: Waiting, ticket: int, kind: str) -> None:
         lane = self._lanes.get(name)
-        place = max(self._served, lane[-1].place if lane else 0) + len(waiting.proposal)
+        place = end = max(self._served, lane[-1].end if lane else 0) + len(waiting.proposal)
         if not lane:
+            place = min(end, self._served + MOST_BYTES_AHEAD)
             lane = self._lanes[name] = deque()
             heappush(self._next, (place, name))
-        lane.append(_Queued(waiting, ticket, kind, place))
+        lane.append(_Queued(waiting, ticket, kind, place, end))
 
     def begin_entry(self) -> None:
         while self._skipped:
