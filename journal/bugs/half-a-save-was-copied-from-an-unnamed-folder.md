@@ -4,6 +4,6 @@
 
 **Cause.** A handler's error is excused if the paths that the command names have a file of this attempt, and did not change. With `sh copy.sh shared` that file was a config in the destination, and the source was never looked at.
 
-**Fix.** The excuse holds only for a command that runs nothing but known copying tools, with no `.` and no substitution. Any other is not run after a handler's error, which loses the work since its last copy, but no sound checkpoint.
+**Fix.** The excuse holds only for a command that runs nothing but known copying tools, with no `.`, no substitution and no braces. The first try had missed the braces. Any other is not run after a handler's error, which loses the work since its last copy, but no sound checkpoint.
 
 **Test.** Two more cases of `test_a_handler_s_error_spoils_no_save_that_it_is_seen_to_leave_alone`.

@@ -308,6 +308,8 @@ def test_a_monitor_does_not_let_half_a_fetch_be_copied(start):
         ("rsync -a ./saves/ /shared", True),
         ("rsync -a . /shared", False),
         ("cp -r ./ /shared", False),
+        ("cp ${SCRATCH}/last /shared", True),
+        ("cp scratch/{last,meta} /shared", False),
         ("cd saves && cp * /shared", False),
         ("TO=/shared ./copy", False),
     ],

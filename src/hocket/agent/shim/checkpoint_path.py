@@ -49,7 +49,8 @@ printf '%s\\n' "$0" | { while read -r _word; do (
 """
 _COPYING_TOOLS = {":", "true", "echo", "trap", "cp", "mv", "rm", "ln", "mkdir", "sync", "rsync"}
 _COPYING_TOOLS |= {"tar", "scp", "rclone", "aws", "gsutil", "gcloud", "azcopy", "s5cmd"}
-_UNNAMED_SOURCE = re.compile(r"""\$\(|`|[\s'"]\.[./]*(?![^\s'";&|])""")  # as `.` is not searched
+# The search leaves out `.`, runs no command, and expands no braces but those of a plain variable.
+_UNNAMED_SOURCE = re.compile(r"""\$\(|`|[\s'"]\.[./]*(?![^\s'";&|])|\{(?!\w+\})""")
 _LEADING_VARIABLE = re.compile(r"^\$(?:(\w+)|\{(\w+)\})")  # with no value it leads to the root
 _BETWEEN_WORDS = re.compile(r"[\s;&|()<>=`]+")
 _TICK_S = 0.01  # by which the times of files lag
