@@ -159,8 +159,17 @@ That work is only put off. So the minute after a cold start is busier than it wa
 ## The final code
 
 Three whole runs of 661eeeb1 at 100,000 servers on a quiet machine, and one at 131,072 on the crowded one, under the profiler. All four reached the checkers, with no violation, and none needed help.
-[The manual](../docs/scale.md#a-full-site) has their figures. Release 0.4 was not run again: it does not recover from this cold start by itself, and its figures are above.
+[The manual](../docs/scale.md#under-a-lighter-load) has those of their figures that no later run replaces, and the others follow here. Release 0.4 was not run again: it does not recover from this cold start by itself, and its figures are above.
 The benchmark now waits up to 150 s for a cold start and 30 s for a command, and rests 45 s longer before the wide restart.
+
+| | target | 100,000 servers | 131,072 |
+| --- | --- | --- | --- |
+| `cold_start_s`, from the start of replicas, store and relays to the first job's start | 35 | 34.5, 32.8, 33.2 | **60.6** |
+| `cold_all_up_s`, until every server is up | | 51, 69, 56 | 111 |
+| `storm_start_s`, from killing every replica to the first start | 20 | **26.4**, **24.3**, **23.5** | **36.3** |
+| `failover_start_s`, the longest time with no start after the leader is killed | 2 | 0.6, 0.4, 0.7 | 2.3 |
+| `wide_restart_s`, from a server's fence until the last task runs again | 5 | **8.0**, **8.6**, **7.5** | **9.6** |
+| `replica_mib`, with its planner | 4,096 | 2,894, 2,904, 2,893 | 3,577 |
 
 | servers | phase | took, s | limit | servers: 50%, 90%, last | computing, sending, disk, waiting | why the last were last |
 | --- | --- | --- | --- | --- | --- | --- |
