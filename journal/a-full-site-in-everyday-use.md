@@ -140,12 +140,12 @@ The third run was spoilt from the owner on. Agents were starved, and relays move
 
 ## What stands in the way
 
-The profiles are of the busiest replica in the run of 0856802b, since the quiet runs had none. A function's share includes what it calls, so shares overlap.
+The profiles are of the busiest replica in the run of 0856802b, since the quiet runs had none. That commit is older than some of the changes. A function's share includes what it calls, so shares overlap.
 
 1. **The wide owner has 10 s beside the grace, and needs 12 to 17.** Telling 31,000 borrowers takes 6.6 to 10.2 s, and the start takes 5.9 to 7.8 s after the last is gone. The same servers as 128 parts start 2.3 to 2.7 s after that, so one wide attempt costs about 4 s more than its tasks do. Applying the log was 28% of the profile, digests 15%, and booking ends 8%.
 2. **Borrowers start at 450 to 500 a second,** on a thread that computes 96% of the time. The target needs 1,500. Writing snapshots was 21% of the profile, applying the log 18%, and digests 10%. Moving snapshots and digests off the thread would give about 700 a second at most, and the rest must come from each start's own cost. The planner used 0.26 of a core.
 3. **Bystanders wait behind work in bulk.** Even their typical acknowledgement takes 240 to 450 ms in a refill or a maintenance, while the thread is 96 to 98% busy. What held up the slowest was not traced.
-4. **A cancellation costs the thread about 0.16 ms a job,** and the target allows 0.04. Renewing the index that serves listings was 30% of the profile, and applying the log 18%.
+4. **A cancellation costs the thread about 0.16 ms a job,** and the target allows 0.04. Renewing the index that serves listings was 30% of the profile, and applying the log 18%. That index has been split since, and the new one was not profiled.
 5. **A cold start acknowledges nothing for 36 s,** and starts a job 5 s later. Half of the servers have the new epoch only at 43 to 47 s, though the typical one reached its relay at 8. The profile is flat: receiving 25%, loading the snapshot 15%, and applying 14%.
 6. **A storm acknowledges nothing for 12 to 16 s,** which is already over the target for a start. The first start follows 2.6 to 3.7 s later. [Loading and the briefing](snapshots-that-keep-up.md#what-stands-in-the-way) have their own figures.
 7. **A wide restart spends 3.6 to 4.6 s between the last old task's end and the first new one's start.** One second of that is the back-off. [Orders and reports](orders-and-reports.md#what-stands-in-the-way) divides such a restart.
