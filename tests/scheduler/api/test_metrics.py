@@ -13,7 +13,14 @@ from tests.waiting import eventually
 
 def by_tenant(served: Served, name: str, replica: int = 0) -> dict[str, float]:
     served.client(replica=replica).cluster()  # so that it is up with the log
-    text = request(served.http(Identity("user", "bob"), replica), "GET", "/metrics")[1].decode()
+
+    def scrape() -> str | None:
+        """On a busy machine, polling can use up the caller's share of the replica."""
+        status, body = request(served.http(Identity("user", "bob"), replica), "GET", "/metrics")
+        assert status in (200, 429)
+        return body.decode() if status == 200 else None
+
+    text = eventually(scrape)
     samples = (each for family in text_string_to_metric_families(text) for each in family.samples)
     return {s.labels["tenant"]: s.value for s in samples if s.name == f"hocket_tenant_{name}"}
 
