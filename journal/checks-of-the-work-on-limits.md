@@ -57,6 +57,19 @@ It ran once, at c893aaf7, with seed 21 and 3 minutes of faults, at loads of up t
 | 2 | saves | The checker's error: `--after-save` had really failed. |
 | 1 | A restore raised a charge from 2.0 to 4.1 s. | Apparently for an attempt that never ran. It was not reproduced. |
 
+## CI
+
+It ran twice on clean clones of the last source, in 19 and 21.5 minutes. **Neither passed.** Each had 11,357 passes and two failures, and not the same two.
+
+| test | failed in | what is known |
+| --- | --- | --- |
+| `test_waits_and_usage_are_told_by_tenant` | the first | Its polling met the limit on a caller's requests. It now waits that out, a change that had no second reader. |
+| `test_a_job_that_was_placed_on_a_wrong_guess_is_moved_early` | the first | No move came in 300 s. It passed four times alone, and in the second run. A job is looked at only every 600 s, so one noisy measurement would do it. Not traced. |
+| `test_a_shim_that_is_only_paused_is_woken_and_tells_of_a_success` | the second | The task was ended at its time limit. It passes alone. Not traced. |
+| `test_the_warning_of_a_long_check_goes_once_the_training_has_begun` | the second | The warning stayed. It passes alone. Not traced. |
+
+Each of the seven scripts on a full site's limits passed once, just after its own fix. They were not run together on the last source.
+
 ## A GPU
 
 One H200 could be had once, for two minutes. `bench/run` failed there, since it installs packages and the machine had no network. Three later tries got no machine, so **nothing has run on a GPU.**
