@@ -19,11 +19,11 @@ class PowerStrip:
         self.silent_s = 0.0
         self._lab, self._records, self._feeds = lab, records, feeds
 
-    def configure(self, silent_s: float, most_an_hour: int = 1000) -> None:
+    def configure(self, silent_s: float, most_an_hour: int = 1000, **more: object) -> None:
         """Writes the fencing settings, which hold for each replica from its next start."""
         self.silent_s = silent_s
         command = [sys.executable, "-m", __name__, str(self._records), str(silent_s)]
-        settings = {"command": command, "silent_s": silent_s, "most_an_hour": most_an_hour}
+        settings = {"command": command, "silent_s": silent_s, "most_an_hour": most_an_hour} | more
         power.enable_fencing(self._lab.site, self._lab.cluster, self._feeds, **settings)
 
     def switched_off(self, since_s: float = 0.0) -> list[int]:

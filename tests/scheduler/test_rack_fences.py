@@ -27,9 +27,15 @@ def test_promises_hold_while_racks_die_and_leaders_change():
     assert wanted <= counts.keys()
 
 
-def attempts_after(how, with_controllers, lies=False, drained=False, depose=False, servers=6):
+def attempts_after(*fault, **scene):
+    return minute_after(*fault, {"when_stalled": True}, **scene).truth.jobs["1"].attempt
+
+
+def minute_after(
+    how, with_controllers, settings, lies=False, drained=False, depose=False, servers=6, then=None
+):
     """A job on three racks loses the one where it has fewest, and a minute passes."""
-    with closing(RackWorld(0)) as world:
+    with closing(RackWorld(0, **settings)) as world:
         world.lies, timeline, truth = lies, world.timeline, world.checks.truth
         for host in world.hosts:
             host.boot()
@@ -44,11 +50,28 @@ def attempts_after(how, with_controllers, lies=False, drained=False, depose=Fals
         if drained:
             world.network.nodes[0].deliver(0.0, partial(propose, commands.Drain(first, "fans")))
         world.strike_rack(world.cluster.rack_of[first], how, with_controllers, for_s=1000)
+        if then:
+            world.network.nodes[0].deliver(0.0, partial(propose, then))
         if depose:
             timeline.run_until(25.0)
             world.network.nodes[truth.ledger.leader].crash()
         timeline.run_until(70.0)
-        return truth.jobs["1"].attempt
+        return world.checks
+
+
+@pytest.mark.parametrize("with_controllers", [False, True])
+@pytest.mark.parametrize("and_so", [{}, {"drained": True}, {"then": commands.Cancel("1", "alice")}])
+def test_a_rack_that_is_on_and_only_cut_off_is_not_switched_off(with_controllers, and_so):
+    """Its job stalls on the other servers, or is ended there."""
+    asked = minute_after("leaf", with_controllers, {"when_stalled": True}, **and_so).counts
+    by_default = minute_after("leaf", with_controllers, {}, **and_so).counts
+    power_offs = {"racks switched off", "servers switched off"}
+    assert power_offs & asked.keys() and not power_offs & by_default.keys()
+
+
+@pytest.mark.parametrize("with_controllers", [False, True])
+def test_a_rack_without_power_needs_no_person_and_no_setting(with_controllers):
+    assert minute_after("power", with_controllers, {}).truth.jobs["1"].attempt == 2
 
 
 @pytest.mark.parametrize("how", ["power", "leaf"])
@@ -61,7 +84,7 @@ def test_a_dead_rack_needs_no_person(how, with_controllers, and_so):
 @pytest.mark.parametrize("lies", [False, True])
 @pytest.mark.parametrize("with_controllers", [False, True])
 def test_a_rack_whose_jobs_train_on_is_left_alone(lies, with_controllers):
-    assert attempts_after("agents", with_controllers, lies) == 1
+    assert attempts_after("agents", with_controllers, lies=lies) == 1
 
 
 def believe_any_status(patch):

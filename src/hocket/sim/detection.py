@@ -14,7 +14,8 @@ from hocket.sim.scheduler import Scheduler
 # --restart-if-hung. Slurm's are NCCL's timeout and SlurmdTimeout.
 HOCKET_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 60, "dead": 45, "rack": 70}
 SLURM_DELAYS_S: dict[Cause, float] = {"crash": 15, "hang": 600, "dead": 300, "rack": 300}
-# Until the power command has fenced it. A rack's is for a dead switch; without power it takes 47 s.
+# Until the power command has fenced it. A rack's is for a dead switch, with `when_stalled`.
+# A rack without power takes 47 s.
 FENCE_S: dict[Cause, float] = {"dead": HOCKET_DELAYS_S["dead"], "rack": HOCKET_DELAYS_S["rack"]}
 HEALTH_CHECK_S = 120.0  # until a warned server fails its health check
 STRAGGLER_S = 120.0  # that a job of several servers loops on a slow one, until it is named

@@ -45,6 +45,12 @@ class Power(Struct, frozen=True, forbid_unknown_fields=True):
     most_at_once: _Limit = None  # if more fall silent together, none is touched
     most_an_hour: _Limit = None
     feeds: Feeds | None = None
+    # Whether servers that show as on are also switched off by the rack, or when drained, once their
+    # jobs have stalled elsewhere. A job whose rack's switch has died then trains again after 76 s,
+    # with no person. It is off because a rack that is only cut off looks the same, and somebody
+    # must then switch it on again. Turn it on where a wide job's wait costs more than that. See
+    # journal/fencing-a-rack.md.
+    when_stalled: bool = False
 
     @property
     def of_racks(self) -> "Power | None":

@@ -113,21 +113,32 @@ def dead_rack(scene: Scene, how: str) -> None:
 
 
 def dead_leaf(scene: Scene) -> None:
-    """A rack is cut off, and its job stalls. The leader dies once one server is switched off."""
-    faults = scene.faults
+    """A rack is cut off, and its job stalls. That is no ground until the site makes it one.
+
+    The leader then dies once one server is switched off.
+    """
+    faults, configure = scene.faults, partial(scene.rig.power.configure, scene.rig.power.silent_s)
     job, rack = _victim_rack(scene)
     starts = scene.starts(job.key, job.order.servers)
     expect("it to loop", lambda: all(has_looped(scene.rig.records, start) for start in starts))
     with faults.window("no power-offs"):
         faults.hold(lambda _: True, rack)
+        for start in starts:
+            if start.server not in rack:
+                faults.signal_job(start, signal.SIGSTOP)
+        scene.wait(JobSpec(("any",)).hung_after_s + overdue_s(scene))
+    configure(when_stalled=True)
+    try:
+        tripped = faults.trip("after power-off", "", signal.SIGKILL)
+        faults.drop_every_agent()
+        faults.restart(*scene.rig.lab.replicas)
         scene.wait(overdue_s(scene))
-    tripped = faults.trip("after power-off", "", signal.SIGKILL)
-    for start in starts:
-        if start.server not in rack:
-            faults.signal_job(start, signal.SIGSTOP)
-    scene.wait(JobSpec(("any",)).hung_after_s)
-    tripped()
-    await_restart(scene, job)
+        tripped()
+        await_restart(scene, job)
+    finally:
+        configure()
+        faults.drop_every_agent()
+        faults.restart(*scene.rig.lab.replicas)
 
 
 def _victim_rack(scene: Scene) -> tuple[Job, list[int]]:

@@ -101,7 +101,7 @@ def test_the_silences_are_read_once_a_sweep_though_all_are_drained() -> None:
     site = with_silent(*range(20), cluster=Cluster.regular(4, 5))
     site.do(*(commands.Drain(number, "new switches") for number in range(20)))
     with patch.object(survey, "unexplained_silences", wraps=survey.unexplained_silences) as reads:
-        lead(site, lambda _: ON, sweeps=1)
+        lead(site, lambda _: ON, 1, Power(("any",), feeds=Feeds(("any",)), when_stalled=True))
     assert reads.call_count == 1
 
 

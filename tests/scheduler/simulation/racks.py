@@ -36,7 +36,7 @@ class Plugs(Power, frozen=True):
 
 
 def simulate_racks(seed: int) -> Checks:
-    with closing(RackWorld(seed)) as world:
+    with closing(RackWorld(seed, when_stalled=seed % 4 != 3)) as world:
         world.run()
     return world.checks
 
@@ -46,7 +46,8 @@ class RackWorld(World):
     policy = "hocket"
     healing_s = LONGEST_FAULT_S + 45.0
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, **settings: bool) -> None:
+        self._settings = settings
         super().__init__(seed)
         self.lies = False  # the status is always off
         self.deposes = 0.0  # the chance that a replica dies or is paused at a power command
@@ -62,7 +63,7 @@ class RackWorld(World):
 
     def power_of(self, replica: int) -> Power:
         run = partial(self._obey, replica)
-        return Plugs(("any",), silent_s=SILENT_S, timeout_s=TIMEOUT_S, run=run)
+        return Plugs(("any",), silent_s=SILENT_S, timeout_s=TIMEOUT_S, run=run, **self._settings)
 
     def run(self) -> None:
         random = self.random
@@ -177,4 +178,5 @@ class RackWorld(World):
                 is_elsewhere = any(peer.server not in rack for peer in process.launch.peers)
                 is_lost = name in self._stalled or self.checks.is_harmed(name)
                 assert is_elsewhere and is_lost, "wrong fence: a live job's rack was only cut off"
+                assert self._settings.get("when_stalled"), "wrong fence: the site did not ask"
                 self.checks.counts["stalled jobs switched off"] += 1

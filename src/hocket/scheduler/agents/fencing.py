@@ -90,7 +90,7 @@ class Fencing:
             return f"not switched off, because replica {leader} leads, and has no fencing.toml"
         if power is None:
             return ""
-        if _ground(survey := self._survey(state, power), number):
+        if _ground(power, survey := self._survey(state, power), number):
             if (wait_s := self._wait_s(power, number)) == math.inf:
                 return "not switched off, because its relay runs another release"
             return server.power_failure or f"to be switched off after {wait_s:g} s of silence"
@@ -143,7 +143,7 @@ class Fencing:
         self._allowed_since_s = {
             number: self._allowed_since_s.get(number, now_s())
             for number in power_orders.outside_crowds(state, silent, survey.most_at_once)
-            if lasted_s(number) >= half_s and _ground(survey, number)
+            if lasted_s(number) >= half_s and _ground(power, survey, number)
         }
         overdue = [n for n in silent if self._is_overdue(power, n) and not state.servers[n].unheard]
         allowed = [n for n in self._allowed_since_s if self._was_allowed(power, n)]
@@ -189,7 +189,7 @@ class Fencing:
         name, it = state.server_name(number), silence_of(state, number)
         limits = limits_of(power, len(state.servers))
         ground = (
-            _ground(self._survey(state, power), number)
+            _ground(power, self._survey(state, power), number)
             if self._was_allowed(power, number)
             else None
         )
@@ -228,9 +228,9 @@ class Fencing:
                 heard = state.ledger.cluster.rack_of[_heard(state, power)]
                 await self._inquiries.check_sees_power(feeds, f"rack{heard}")
             busy = [number for number in numbers if state.servers[number].tasks]
-            was_allowed = is_off or all(self._was_allowed(power, number) for number in busy)
+            was_allowed = power.when_stalled and all(self._was_allowed(power, n) for n in busy)
             why = power_orders.rack_obstacle(state, numbers, is_off, self._survey(state, power))
-            if was_allowed and not why:
+            if (is_off or was_allowed) and not why:
                 order = OrderRackOff(silences, self._peers.me, *limits, is_off)
                 await self._switch_off(feeds, name, state, order, silences)
         except (Refused, PowerFailed) as failure:
@@ -311,14 +311,16 @@ class Fencing:
             await self._write(command)
 
 
-def _ground(survey: Survey, number: int) -> PowerGround | None:
+def _ground(power: Power, survey: Survey, number: int) -> PowerGround | None:
     """On which a server that is on may be switched off just now."""
     state, rack = survey.state, survey.state.ledger.cluster.rack_of[number]
     if not (
         power_orders.is_rack_silent(state, rack) or power_orders.obstacle(state, number, survey)
     ):
         return "silent"
-    return None if power_orders.obstacle_when_stalled(state, number, survey) else "stalled"
+    if power.when_stalled and not power_orders.obstacle_when_stalled(state, number, survey):
+        return "stalled"
+    return None
 
 
 def _heard(state: State, power: Power) -> int:

@@ -10,7 +10,8 @@ The limits guard live jobs on a server that is only cut off. So an order has one
     silent    little else has fallen silent, so the server itself is probably at fault
     off       its power command shows it as off, so it has no live job, and no limit applies
     stalled   each of its jobs has stalled or been ended on all its servers that are heard, or
-              can do without it. The limits then count racks, since one switch silences a rack
+              can do without it. The limits then count racks, since one switch silences a rack.
+              Only a site that has set `Power.when_stalled` gives such orders
 
 A rack's feed is switched off on the last two grounds, if they hold for every server in it.
 """
