@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.client import Client
-from hocket.model.api import FINISHED, EvictedRun, JobSummary, ServerView
+from hocket.model.api import FINISHED, JobSummary, Run, ServerView
 from hocket.model.listings import JobRows, ServerGroup, ServerGroups
 from hocket.slurm.main import run
 
@@ -65,8 +65,10 @@ def test_sacct_has_a_jobs_cores_memory_and_eligibility(lines, site):
 
 
 def test_duplicates_are_the_evicted_runs_of_the_period(lines, site):
-    runs = [EvictedRun(DAY_S + n * HOUR_S, DAY_S + n * HOUR_S + 60, 8, 1) for n in (1, 2)]
-    site.all_jobs.return_value = [replace(JOB, evicted_runs=tuple(runs))]
+    runs = [
+        Run(n, DAY_S + n * HOUR_S, DAY_S + n * HOUR_S + 60, 8, 1, end="evicted") for n in (1, 2)
+    ]
+    site.all_jobs.return_value = [replace(JOB, runs=tuple(runs))]
     asked = "sacct -DnP -o State -S 2020-03-02"
     assert lines(asked) == ["PREEMPTED", "PREEMPTED", "FAILED"]
     assert lines(f"{asked}T01:30") == ["PREEMPTED", "FAILED"]
@@ -184,9 +186,9 @@ def test_squeue_fails_for_one_job_that_ended_long_ago(lines, site):
 
 
 def test_sacct_shows_the_run_that_was_preempted_in_the_period(lines, site):
-    first = EvictedRun(DAY_S + HOUR_S, DAY_S + HOUR_S + 60, 16, 2, "n[7-8]")
-    second = EvictedRun(DAY_S + 2 * HOUR_S, DAY_S + 2 * HOUR_S + 90, 16, 2)
-    site.all_jobs.return_value = [replace(JOB, evicted_runs=(first, second)), RUNNING]
+    first = Run(1, DAY_S + HOUR_S, DAY_S + HOUR_S + 60, 16, 2, nodes="n[7-8]", end="evicted")
+    second = Run(2, DAY_S + 2 * HOUR_S, DAY_S + 2 * HOUR_S + 90, 16, 2, end="evicted")
+    site.all_jobs.return_value = [replace(JOB, runs=(first, second)), RUNNING]
     asked = "sacct -nP -o JobID,State,Elapsed,ExitCode,NodeList,NNodes -S 2020-03-02"
     assert lines(f"{asked} -E 2020-03-02T01:30 -s PR") == ["1|PREEMPTED|00:01:00|0:0|n[7-8]|2"]
     assert lines(f"{asked} -E now -s preempted") == ["1|PREEMPTED|00:01:30|0:0|Unknown|2"]

@@ -1,38 +1,94 @@
 """`sacct --duplicates` has a row for each of a job's runs, so that bills and imports are whole."""
 
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.job_summaries import summary
-from tests.known_bugs import known_bug, the_bug
+from hocket.scheduler.core.state import commands, runs
 from tests.scheduler.core.real_agents import Site
 from tests.slurm.test_listings import lines, site  # noqa: F401
 
+SAVES = JobSpec(("train",), 8, stoppable=True, checkpoint="/run", restarts=1)
 
-def rows_of_two_runs(lines, client, is_evicted):  # noqa: F811
-    core = Site()
-    job = core.start(
-        JobSpec(("train",), 8, stoppable=True, checkpoint="/run", borrow=is_evicted), 0
-    )
-    core.wait(2000)
-    if is_evicted:
-        core.start(JobSpec(("owner",), 8), 0)
-    else:
-        core.requeue(job)
-        core.settle()
+
+@pytest.fixture
+def rows(lines, site):  # noqa: F811
+    def rows(core, job, fields="State,ElapsedRaw"):
+        site.all_jobs.return_value = [summary(core.state, core.state.jobs[job], with_runs=True)]
+        return lines(f"sacct -nP -S 2020-01-01 -E 2040-01-01 --duplicates -o {fields}")
+
+    return rows
+
+
+def stop_after(core, job, ran_s):
+    core.wait(ran_s)
+    core.requeue(job)
+    core.settle()
+
+
+def finish_after(core, job, ran_s):
+    core.wait(100)
     core.launch(job, 1)
-    core.wait(500)
+    core.wait(ran_s)
     core.end(job)
-    assert (core.state_of(job), core.state.jobs[job].attempt) == ("succeeded", 2)
-    client.all_jobs.return_value = [summary(core.state, core.state.jobs[job])]
-    return lines("sacct -nP -S 2020-01-01 -E 2040-01-01 --duplicates -o ElapsedRaw")
+    assert core.state_of(job) == "succeeded"
 
 
-def test_a_run_before_an_eviction_has_a_row(lines, site):  # noqa: F811
-    assert rows_of_two_runs(lines, site, is_evicted=True) == ["2000", "500"]
+@pytest.mark.parametrize("cause", ["eviction", "stop", "crash"])
+def test_an_earlier_run_has_a_row(rows, cause):
+    core = Site()
+    job = core.start(replace(SAVES, borrow=cause == "eviction"), 0)
+    core.wait(2000)
+    if cause == "eviction":
+        core.start(JobSpec(("owner",), 8), 0)
+    elif cause == "stop":
+        stop_after(core, job, 0)
+    else:
+        core.end(job, Exit("exited", 3, rank=0))
+    finish_after(core, job, 500)
+    first = {"eviction": "PREEMPTED|2000|0:0", "stop": "REQUEUED|2000|0:0"}
+    assert rows(core, job, "State,ElapsedRaw,ExitCode") == [
+        first.get(cause, "REQUEUED|2000|3:0"),
+        "COMPLETED|500|0:0",
+    ]
 
 
-@known_bug("only evicted runs are kept")
-def test_a_run_before_a_stop_has_a_row(lines, site):  # noqa: F811
-    rows = rows_of_two_runs(lines, site, is_evicted=False)
-    assert rows[-1] == "500"
-    with the_bug():
-        assert rows == ["2000", "500"]
+def test_so_has_the_run_of_a_job_that_waits_or_is_cancelled_as_it_waits(rows):
+    core = Site()
+    stop_after(core, job := core.start(SAVES, 0), 2000)
+    assert rows(core, job) == ["REQUEUED|2000", "PENDING|0"]
+    core.wait(10)
+    core.do(commands.Cancel(job, "alice"))
+    assert rows(core, job) == ["REQUEUED|2000", "CANCELLED|0"]
+
+
+def test_the_oldest_runs_share_a_row_that_has_all_their_time(rows, monkeypatch):
+    monkeypatch.setattr(runs, "MOST_BYTES", 300)
+    core = Site()
+    job = core.submit(SAVES)
+    for _ in range(12):
+        core.launch(job, 0)
+        stop_after(core, job, 100)
+        core.wait(50)
+    finish_after(core, job, 500)
+    elapsed_s = list(map(int, rows(core, job, "ElapsedRaw")))
+    assert len(elapsed_s) < 12 and 8 * sum(elapsed_s) == core.charged_s() == 8 * 1700
+    assert len(core.state.jobs[job].totals.runs) <= 300
+
+
+@pytest.mark.parametrize("backed_up", ["absent", "running"])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_a_restore_loses_no_row(rows, backed_up, order):
+    core = Site()
+    backup = core.back_up()
+    job = core.start(SAVES, 0)
+    backup = backup if backed_up == "absent" else core.back_up()
+    stop_after(core, job, 2000)
+    finish_after(core, job, 500)
+    before = rows(core, job, "State,Start,ElapsedRaw")
+    core.restore(backup, away=order)
+    for number in order:
+        core.hear(number)
+    assert rows(core, job, "State,Start,ElapsedRaw") == before

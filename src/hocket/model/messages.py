@@ -423,6 +423,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     lost_output: Line = ""  # why some of what it printed is not in its log or its output file
     warning: Objection = ""  # as in `TaskStatus`
     traps: Line = ""  # which ran as it was ended, what they started, and their code
+    saved_anyway: bool = False  # no save was due, but its trainers made one through the library
     short_log: bool = False  # the end of its log may be missing
     unhealthy: bool = False  # it did not end well, and a GPU was gone or the health check failed
     # If it has a time limit: how long it had run when it reached that, or was told to save.

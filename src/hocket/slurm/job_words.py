@@ -9,7 +9,7 @@ from pathlib import PurePosixPath
 from msgspec.structs import replace
 
 from hocket.model import file_patterns, hostlist, patterns
-from hocket.model.api import PENDING, EvictedRun, JobDetail, JobState, JobSummary, WaitsFor
+from hocket.model.api import PENDING, JobDetail, JobState, JobSummary, Run, WaitsFor
 from hocket.model.spec import JobSpec
 from hocket.slurm.options import cannot_honour
 
@@ -24,12 +24,12 @@ SHORT_STATES = {
     "NODE_FAIL": "NF",
     "OUT_OF_MEMORY": "OOM",
     "PREEMPTED": "PR",
+    "REQUEUED": "RQ",
     # Hocket has no job in these, but programs ask for them.
     "SUSPENDED": "S",
     "CONFIGURING": "CF",
     "BOOT_FAIL": "BF",
     "DEADLINE": "DL",
-    "REQUEUED": "RQ",
     "STOPPED": "ST",
 }
 _STATES: dict[JobState, str] = {
@@ -56,7 +56,12 @@ _REASONS = {
     "NODE_FAIL": "NodeDown",
     "OUT_OF_MEMORY": "OutOfMemory",
 }
-_EVICTED = "it was evicted, and this is that run"
+_EARLIER = "this is an earlier run, which was "
+_OF_RUNS = {
+    f"{_EARLIER}evicted": "PREEMPTED",
+    f"{_EARLIER}lost": "NODE_FAIL",
+    f"{_EARLIER}requeued": "REQUEUED",
+}
 # Shims tell this only in words.
 _SIGNALLED = patterns.lazy(r" ended by signal [0-9]")
 
@@ -66,21 +71,23 @@ def name(job: JobSummary) -> str:
     return job.name or "(null)"
 
 
-def as_evicted(job: JobSummary, run: EvictedRun, before: EvictedRun | None) -> JobSummary:
+def as_run(job: JobSummary, run: Run, before: Run | None) -> JobSummary:
     """The record that Slurm would have of an earlier run."""
-    job = replace(job, state="failed", reason=_EVICTED, exit_code=0, used=None, fewest_servers=0)
+    job = replace(job, state="failed", reason=_EARLIER + run.end, used=None, fewest_servers=0)
     job = replace(job, started_s=run.started_s, finished_s=run.ended_s, servers=run.servers)
     job = replace(job, accelerators=run.accelerators, nodes=run.nodes or "Unknown")
     job = replace(job, allocated_cores=job.cores * run.servers, holds=(), requeued_s=None)
-    job = replace(job, queued_s=before.ended_s if before else None)
+    queued_s = run.queued_s or (before.ended_s if before else 0.0)
+    job = replace(job, queued_s=max(queued_s, job.submitted_s), exit_code=run.exit_code)
+    job = replace(job, time_limit_s=run.time_limit_s or job.time_limit_s)
     return replace(job, awaits_reservation=None, at_array_limit=False)
 
 
 def state(job: JobSummary) -> str:
     if job.state != "failed":
         return _STATES[job.state]
-    if job.reason == _EVICTED:
-        return "PREEMPTED"
+    if job.reason in _OF_RUNS:
+        return _OF_RUNS[job.reason]
     if job.lost_server:
         return "NODE_FAIL"
     if job.out_of_memory:

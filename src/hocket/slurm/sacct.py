@@ -159,6 +159,7 @@ def _jobs(client: Client, options: Options, query: JobQuery) -> list[JobSummary]
             return selected(client, options, replace(query, state="active"))
         since = "now" if "states" in options else "today"
     since_s, until_s = parse_period(since, until)
+    query = replace(query, runs="duplicates" in options or "states" in options)
     if "states" not in options:
         query = replace(query, since_s=since_s, until_s=until_s)
         jobs = selected(client, options, query)
@@ -180,9 +181,9 @@ def _jobs(client: Client, options: Options, query: JobQuery) -> list[JobSummary]
 
 
 def _records(job: JobSummary) -> list[JobSummary]:
-    """Oldest first. As in Slurm, an evicted run has its own."""
-    runs = zip(job.evicted_runs, (None, *job.evicted_runs), strict=False)
-    return [*(words.as_evicted(job, run, before) for run, before in runs), job]
+    """Oldest first. As in Slurm, each run has its own."""
+    runs = zip(job.runs, (None, *job.runs), strict=False)
+    return [*(words.as_run(job, run, before) for run, before in runs), job]
 
 
 def _states_during(job: JobSummary, since_s: float, until_s: float) -> set[str]:

@@ -234,6 +234,16 @@ def test_an_eviction_loses_only_what_followed_a_save_that_was_told_of(site):
     assert spent(site).evicted_s == 8 * 30
 
 
+@pytest.mark.parametrize(("other", "lost_s"), [(ENDED, 0), (replace(ENDED, fault="a pipe"), 1600)])
+def test_an_eviction_loses_nothing_that_the_library_saved_then(site, other, lost_s):
+    lent = site.run(replace(BORROWER, accelerators=16), 0, 1)
+    site.wait(100)
+    site.place(site.submit(OWNER), 0)
+    site.report(0, lent, replace(ENDED, saved_anyway=True))
+    site.report(1, lent, other)
+    assert (spent(site).evictions, spent(site).evicted_s) == (1, lost_s)
+
+
 def test_borrowed_time_is_no_part_of_a_fair_share(site):
     site.run(BORROWER, 0)
     assert [pool for pool, _, _ in site.state.ledger.fair_share.uses] == ["default/loans"]

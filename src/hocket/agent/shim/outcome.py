@@ -16,6 +16,7 @@ class Saved(TypedDict, total=False):
     """How a save went. `model.messages.Exit` describes the fields, here and below."""
 
     save: str
+    saved_anyway: bool
     checkpoint_changed: bool
     may_be_partial: bool
     fault: str

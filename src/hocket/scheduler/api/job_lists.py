@@ -126,7 +126,7 @@ async def _idle(state: State, query: api.JobQuery, uses: JobUses) -> list[api.Jo
         return job if is_in_array and matches(state, query, job) else None
 
     idle = sorted(uses.idle, key=id_order, reverse=True)
-    return await _first(state, idle, listed, query.limit, query.nodes)
+    return await _first(state, idle, listed, query.limit, query.nodes, query.runs)
 
 
 def _may_be_stored(state: State, query: api.JobQuery, recent: list[api.JobSummary]) -> bool:
@@ -146,7 +146,9 @@ async def _stored(history: Keeper, index: Jobs, query: api.JobQuery) -> list[api
     def listed(queries: Queries) -> list[api.JobSummary]:
         """In another thread. A finished job's summary only looks up its pool and its servers."""
         return [
-            summary(state, job, query.nodes) if isinstance(job, Job) else in_its_pool(state, job)
+            summary(state, job, query.nodes, query.runs)
+            if isinstance(job, Job)
+            else in_its_pool(state, job)
             for job in queries.jobs(query, pools, arrays)
         ]
 
@@ -165,7 +167,7 @@ async def _jobs(index: Jobs, query: api.JobQuery) -> list[api.JobSummary]:
         def listed(job: Job) -> Job | None:
             return job if matches(state, query, job) else None
 
-        return await _first(state := index.state, jobs, listed, limit, query.nodes)
+        return await _first(state := index.state, jobs, listed, limit, query.nodes, query.runs)
 
     if query.key:
         return await first(_made_by(index.state, query.user, query.key), query.limit)
@@ -214,7 +216,9 @@ async def _elements(state: State, query: api.JobQuery, array: Job) -> list[api.J
             job = elements.known(state, job_id)
         else:
             job = elements.unmade_of(array, job_id) if array.is_finished else None
-        return summary(state, job, query.nodes) if job and matches(state, query, job) else None
+        if not (job and matches(state, query, job)):
+            return None
+        return summary(state, job, query.nodes, query.runs)
 
     def listed(indices: Iterable[int]) -> Iterator[api.JobSummary]:
         progress = state.jobs.get(array.id, array).progress
@@ -258,12 +262,13 @@ async def _first(
     listed: Callable[[Item], Job | None],
     limit: int,
     with_nodes: bool = False,
+    with_runs: bool = False,
 ) -> list[api.JobSummary]:
     """One more than the limit, if there are so many."""
     found: list[api.JobSummary] = []
     async for some in in_slices(items):
         jobs = islice(filter(None, map(listed, some)), limit + 1 - len(found))
-        found += (summary(state, job, with_nodes) for job in jobs)
+        found += (summary(state, job, with_nodes, with_runs) for job in jobs)
         if len(found) > limit:
             break
     return found

@@ -5,13 +5,15 @@ from msgspec.structs import replace
 from hocket.model import api, hostlist
 from hocket.model.arrays import split_id
 from hocket.scheduler.core.attempts import resources
-from hocket.scheduler.core.state import calendar, elements, parts, queue_dates
+from hocket.scheduler.core.state import calendar, elements, parts, queue_dates, runs
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import summaries
 
 
-def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
+def summary(
+    state: State, job: Job, with_nodes: bool = False, with_runs: bool = False
+) -> api.JobSummary:
     shown, started_s, counts = job.state, job.latest.started_s if job.latest.number else None, None
     if job.array:
         job = state.jobs.get(job.id, job)  # a list may be older than the counts
@@ -48,6 +50,7 @@ def summary(state: State, job: Job, with_nodes: bool = False) -> api.JobSummary:
         awaits_reservation=entry.name if (entry := calendar.awaited(state, job)) else None,
         waits_for=_waits_for(state, job) if is_in_line else None,
         nodes=hostlist.compress(names) if names else "",
+        runs=runs.of(job) if with_runs else (),
     )
 
 

@@ -169,7 +169,10 @@ async def with_its_set(replica: Replica, job: Job) -> api.JobDetail:
     own = [job if it.id == job.id else it for it in await sets.parts_of(replica, job)]
     with_the_set = tuple(it.id for it in own if it.backoff.cancelled_with_its_set)
     shown = replace(shown, cancelled_with_the_set=with_the_set)
-    return replace(shown, parts=tuple(summary(replica.state, it, with_nodes=True) for it in own))
+    return replace(
+        shown,
+        parts=tuple(summary(replica.state, it, with_nodes=True, with_runs=True) for it in own),
+    )
 
 
 @handlers.of(routes.WHY)
@@ -326,7 +329,7 @@ def _log_of(job: Job, query: api.LogQuery, servers: int, slots: int) -> tuple[in
 def detail(replica: Replica, job: Job) -> api.JobDetail:
     track = replica.telemetry.tracks.get(job.id)
     own_flows = job.spec.flow_factor * replica.state.ledger.cluster.flows_per_pair
-    shown = with_use(replica.uses, summary(replica.state, job, with_nodes=True))
+    shown = with_use(replica.uses, summary(replica.state, job, with_nodes=True, with_runs=True))
     return api.JobDetail(
         **asdict(sized(replica.state, job, shown)),
         spec=job.spec.as_shown(),

@@ -78,7 +78,8 @@ class Queries:
         query's name, whose elements are not listed apart.
         """
         serials = list(islice(self._serials(query, pools, arrays), query.limit + 1))
-        kept = self._summaries(query.user, serials) if query.user and not query.nodes else {}
+        is_bare = not (query.nodes or query.runs)
+        kept = self._summaries(query.user, serials) if query.user and is_bare else {}
         select = "SELECT serial, sealed FROM records"
         select += " WHERE serial IN (SELECT value FROM json_each(?))"
         others = json.dumps([serial for serial in serials if not kept.get(serial)])

@@ -15,7 +15,7 @@ from hocket.model.api import JobSummary
 from hocket.model.resources import ServerSize
 from hocket.model.use import JobTotals
 from hocket.scheduler.core.machine import DATE_SLACK_S
-from hocket.scheduler.core.state import queue_dates
+from hocket.scheduler.core.state import queue_dates, runs
 from hocket.scheduler.core.state.job import Job
 
 _FIELDS = fields(JobSummary)
@@ -71,7 +71,7 @@ def bare(job: Job) -> JobSummary:
         evictions=job.totals.evictions,
         evicted_accelerator_s=job.totals.evicted_s,
         part=spec.part,
-        evicted_runs=job.totals.evicted_runs,
+        evicted_runs=runs.evicted(job),
         requeued_s=queue_dates.requeued_s(job),
         charged_at_least=job.totals.unmeasured > 0,
     )

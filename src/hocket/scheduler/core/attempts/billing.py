@@ -5,6 +5,7 @@ Readings date the usage that grows with the uptime. Every other change gets a co
 
 from msgspec.structs import replace
 
+from hocket.scheduler.core.attempts import run_records
 from hocket.scheduler.core.state import corrections
 from hocket.scheduler.core.state.costs import Cost, run_s, share_of
 from hocket.scheduler.core.state.job import Job
@@ -62,10 +63,10 @@ def book_earlier(
             break
         cost_s, until_s = min(due_s, last.cost_s), last.began_s + last.lasted_s
         by_s = until_s - last.lasted_s * cost_s / last.cost_s
-        job, due_s = book_late(state, job, cost_s, by_s, until_s), due_s - cost_s
+        job, due_s = _book_forgotten(state, job, cost_s, by_s, until_s), due_s - cost_s
     if due_s > 0:
         since_s = max(job.submitted_s, by_s - due_s / (job.accelerators or job.cores))
-        job = book_late(state, job, due_s, since_s, by_s)
+        job = _book_forgotten(state, job, due_s, since_s, by_s)
     return job.with_totals(bookings=bookings, unrecorded=())  # that total may have their records
 
 
@@ -95,6 +96,11 @@ def note_counts(state: State, job: Job, before: Spent) -> None:
 
 def spent_by(state: State, job: Job) -> Spent:
     return state.ledger.accounts[job.user].spent[job.spec.tenant]
+
+
+def _book_forgotten(state: State, job: Job, cost_s: float, since_s: float, until_s: float) -> Job:
+    job = run_records.with_forgotten(state, job, cost_s, since_s)
+    return book_late(state, job, cost_s, since_s, until_s)
 
 
 def _with_cost(job: Job, cost_s: float, since_s: float, until_s: float) -> Job:

@@ -4,7 +4,7 @@ Such an attempt is never adopted. It costs what its servers tell, before that or
 fenced server may tell long after the job has left the state, so the ledger keeps what was paid.
 """
 
-from hocket.scheduler.core.attempts import billing
+from hocket.scheduler.core.attempts import billing, run_records
 from hocket.scheduler.core.attempts.measuring import MOST_UNDATED_S
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recovery import ClosedJob
@@ -21,9 +21,12 @@ def close(state: State, job: Job) -> Job:
         ticket, sightings = found.ticket, found.sightings.values()
         job = billing.book_earlier(state, job, ticket.charged_s, ticket.bookings, ticket.placed_s)
         guessed_s = billing.booked_s(job) - ticket.charged_s if job.attempt == ticket.attempt else 0
-        for cost_s, since_s, until_s in (_run(state, ticket, it) for it in sightings):
+        tasks, before_s = [_run(state, ticket, it) for it in sightings], billing.booked_s(job)
+        for cost_s, since_s, until_s in tasks:
             job = billing.book_late(state, job, max(0.0, cost_s - guessed_s), since_s, until_s)
             guessed_s = max(0.0, guessed_s - cost_s)
+        began_s = min((since_s for _, since_s, _ in tasks), default=ticket.placed_s)
+        job = run_records.with_forgotten(state, job, billing.booked_s(job) - before_s, began_s)
     if state.fenced and (job.restored or job.may_have_run) and not job.array:
         closed = ClosedJob(
             billing.payer_of(state, job), job.attempt, 1000 * ledger.restored_s, set()

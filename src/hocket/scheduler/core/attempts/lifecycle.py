@@ -8,8 +8,8 @@ import math
 
 from msgspec.structs import replace
 
-from hocket.model import hostlist, words
-from hocket.model.api import Done, EvictedRun, StopOutcome
+from hocket.model import words
+from hocket.model.api import Done, StopOutcome
 from hocket.model.batch import Batch
 from hocket.model.job import LEAVING_SLACK_S
 from hocket.model.plan import Plan
@@ -26,6 +26,7 @@ from hocket.scheduler.core.attempts import (
     late_tickets,
     outages,
     rooms,
+    run_records,
     save_advice,
     taps,
     vacating,
@@ -51,7 +52,6 @@ from hocket.scheduler.core.state.plans import put_plan
 from hocket.scheduler.core.state.state import State
 
 LITTLE_TIME_S = 1800.0  # an attempt that is shorter may spend most of it loading
-EVICTED_RUNS_KEPT, MOST_NODE_LETTERS = 8, 256
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -105,7 +105,7 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 
 
 def end_attempt(state: State, job: Job) -> None:
-    keeps_servers = rooms.is_earned(state, job)
+    keeps_servers, time_limit_s = rooms.is_earned(state, job), job.time_left_s
     job = crowding.with_backoff(state, taps.note_end(state, job))
     job = backoff.with_crash_counted(backoff.after_attempt(_settle(state, job), keeps_servers))
     if hardware.has_ended_soundly(state, job):
@@ -116,6 +116,8 @@ def end_attempt(state: State, job: Job) -> None:
     if end == "fail" and doubts.is_end_unknown(state, job):
         end = "requeue"  # which holds it for an operator
     must_wait = doubts.must_wait(state, job, end)
+    if must_wait or end not in _OUTCOMES:
+        job = run_records.with_latest(state, job, was_evicted(job), time_limit_s)
     if end == "succeed":
         job = replace(job.with_attempt(outcome=NO_OUTCOME), reason="")
     elif end in ("fail", "cancel"):
@@ -227,20 +229,17 @@ def _last_save(job: Job) -> StopOutcome | None:
 def _with_eviction_booked(state: State, job: Job, cost: Cost) -> Job:
     """Unless it saved then, it lost all that followed the last save that it told of."""
     unsaved_s = max(0.0, cost.accelerator_s - job.latest.saved_run_s * job.latest.accelerators)
-    lost_s = 0.0 if _last_save(job) == "saved" else unsaved_s
+    lost_s = 0.0 if _saved_as_it_left(job) else unsaved_s
     spent, totals = state.ledger.accounts[job.user].spent, job.totals
     spent[job.spec.tenant] = spent[job.spec.tenant].evicted(lost_s)
-    runs = (*totals.evicted_runs, _evicted_run(state, job))[-EVICTED_RUNS_KEPT:]
-    job = job.with_totals(evictions=totals.evictions + 1, evicted_runs=runs)
-    return job.with_totals(evicted_s=totals.evicted_s + lost_s)
+    return job.with_totals(evictions=totals.evictions + 1, evicted_s=totals.evicted_s + lost_s)
 
 
-def _evicted_run(state: State, job: Job) -> EvictedRun:
-    attempt, servers = job.latest, job.placement.servers
-    nodes = hostlist.compress([state.servers[n].address or state.server_name(n) for n in servers])
-    span_s = attempt.started_s, min(attempt.ended_s, state.ledger.at_s)
-    nodes = nodes if len(nodes) <= MOST_NODE_LETTERS else ""
-    return EvictedRun(*span_s, attempt.accelerators, attempt.width, nodes)
+def _saved_as_it_left(job: Job) -> bool:
+    """One that is not stoppable has no record of a stop, but its shims know."""
+    ends = [row.exit for row in job.latest.rows if row.exit]
+    is_sound = not any(end.fault or end.cause == "lost" for end in ends)
+    return _last_save(job) == "saved" or (is_sound and any(end.saved_anyway for end in ends))
 
 
 def conclude_stop(state: State, job: Job) -> Job:

@@ -2,7 +2,6 @@
 
 from msgspec import Struct
 
-from hocket.model.api import EvictedRun
 from hocket.model.use import Consumed
 from hocket.scheduler.core.state.spent import Booking
 
@@ -52,7 +51,7 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     withdrawn: int = 0  # attempts before the latest that never ran
     evictions: int = 0  # of a borrower
     evicted_s: float = 0.0  # the part of `accelerator_s` whose work those lost
-    evicted_runs: tuple[EvictedRun, ...] = ()  # the last few
+    runs: bytes = b""  # see `state.runs`
     unrecorded: tuple[Unrecorded, ...] = ()  # see `attempts.late_evidence`
     unmeasured: int = 0  # tasks of those attempts whose charge is only the least that is proven
     # An attempt's number and a date, for `queue_dates`: the last that ended and was to be followed,

@@ -1,14 +1,22 @@
 """How `Job` has changed since format 8."""
 
+from hocket.model.api import Run
+from hocket.scheduler.core.state import runs
 from hocket.scheduler.upgrade.records import Record, attempts, drop, rename, specs
 
 
 def migrate(job: Record) -> None:
     specs.migrate(job)
     _name_its_waiting_end(job)
+    _pack_its_runs(job.get("totals", {}))
     drop(job.get("backoff", {}), "failed_prologs", "refused_attempt")  # now counted by user
     if "latest" in job:
         attempts.migrate(job["latest"], job)
+
+
+def _pack_its_runs(totals: Record) -> None:
+    if evicted := totals.pop("evicted_runs", None):
+        totals["runs"] = runs.packed([Run(0, **each, end="evicted") for each in evicted])
 
 
 def _name_its_waiting_end(job: Record) -> None:
