@@ -17,6 +17,14 @@ stops = Stops(any_of=bool)
 stops.note_saved()
 time.sleep(600)
 """
+SAVES_IF_ASKED = """import pathlib, time
+from hocket.gate.stops import Stops
+stops = Stops(any_of=bool)
+while True:
+    stops.save_if_asked(pathlib.Path("last").touch)
+    pathlib.Path("ready").touch()
+    time.sleep(0.05)
+"""
 
 
 def test_a_borrower_s_silent_server_keeps_no_owner_off_its_other_one(lab, client, tmp_path):
@@ -40,6 +48,18 @@ def test_what_a_borrower_had_saved_is_not_counted_as_lost(client, tmp_path):
     evicted = eventually(lambda: (shown := client.status(job)).evictions and shown)
     client.cancel(job)
     assert evicted.evicted_accelerator_s < evicted.accelerator_s
+
+
+def test_nor_is_what_it_saves_as_it_leaves_though_it_is_not_stoppable(client, tmp_path):
+    (tmp_path / "train.py").write_text(SAVES_IF_ASKED)
+    command = sys.executable, "train.py"
+    spec = JobSpec(command, 2, workdir=str(tmp_path), borrow=True, grace_s=60, process_per="server")
+    job = client.submit(spec).job
+    eventually((tmp_path / "ready").exists)
+    client.submit(OWNER)
+    evicted = eventually(lambda: (shown := client.status(job)).evictions and shown)
+    client.cancel(job)
+    assert (tmp_path / "last").exists() and evicted.evicted_accelerator_s == 0
 
 
 def test_a_borrower_that_finishes_in_its_grace_gets_no_longer_for_its_copy(client, tmp_path):
