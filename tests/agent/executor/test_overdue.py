@@ -108,6 +108,34 @@ def test_a_shim_that_is_only_paused_is_woken_and_tells_of_a_success(unstarted, s
     assert scheduler.exit_of("1").is_success
 
 
+PAUSES_AFTER_A_LOOK = """
+from hocket.agent.executor import shim_code
+PAUSE = '''
+def pausing(self, sound=Shim._is_over):
+    import os, signal
+    is_over, Shim._is_over = sound(self), sound
+    os.kill(os.getpid(), signal.SIGSTOP)
+    return is_over
+Shim._is_over = pausing
+'''
+class Loader(shim_code.SourceFileLoader):
+    def get_code(self, name):
+        main = PAUSE * name.endswith("shim/shim.py") + "if __name__"
+        return compile(self.get_source(name).replace("if __name__", main), self.path, "exec")
+shim_code.SourceFileLoader = Loader
+"""
+
+
+def test_also_if_it_was_paused_between_a_look_at_its_task_and_one_at_the_clock(
+    unstarted, scheduler
+):
+    unstarted.program = PAUSES_AFTER_A_LOOK + unstarted.program
+    unstarted.start(scheduler)
+    command = "sh", "-c", "until grep -q stopped /proc/$PPID/status; do sleep 0.05; done"
+    scheduler.desire(launch(command=command, grace_s=600, time_limit_s=10))
+    assert scheduler.exit_of("1").is_success
+
+
 def test_a_cancelled_task_ends_though_it_halts_its_shim(unstarted, scheduler):
     unstarted.program = IN_A_HURRY + unstarted.program
     unstarted.start(scheduler)
