@@ -171,6 +171,20 @@ def test_the_warning_of_a_long_check_goes_once_the_training_has_begun(job, monke
     eventually(lambda: [shim.warning for shim in job.shims] == ["", ""])
 
 
+def test_one_costly_look_at_the_processes_does_not_put_off_the_next(job, monkeypatch):
+    times_s = threading.local()
+
+    def thread_time():
+        was_asked, times_s.was_asked = hasattr(times_s, "was_asked"), True
+        return 0.7 * was_asked
+
+    monkeypatch.setattr(worlds.time, "thread_time", thread_time)
+    job.watch()
+    eventually(lambda: all(it._watch._scanned_s for it in job.shims))
+    job.run(0, rank=0)
+    eventually(job._worlds)
+
+
 SOUND = {
     "one world": lambda job, server: job.run(server, rank=server, size=2),
     "a conversion on one server": lambda job, server: server and job.run(server, rank=0),

@@ -15,6 +15,7 @@ slow rendezvous it asks earlier, and the wait begins anew whenever one of them d
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -127,14 +128,14 @@ class Worlds:
     def _keep_watch(self, strangers: Callable[[], Collection[int]]) -> None:
         children = Path(f"/proc/self/task/{os.getpid()}/children")  # of the main thread
         pause_s, launcher_due_s = WORKER_POLL_S, time.monotonic() + COPIES_S
+        costs_s = deque([0.0], maxlen=2)  # of the last scans, since one may meet a stall
         while not self.is_over:
             began_s = time.thread_time()
             with suppress(OSError, IndexError, KeyError):  # a process ended as it was read
                 pids = set(map(int, children.read_text().split())).difference(strangers())
                 self._watch.scan(filter(None, map(read_process, pids)))
-            pause_s = max(
-                min(1.5 * pause_s, LAUNCHER_SCAN_S), (time.thread_time() - began_s) / _SCAN_SHARE
-            )
+            costs_s.append(time.thread_time() - began_s)
+            pause_s = max(min(1.5 * pause_s, LAUNCHER_SCAN_S), min(costs_s) / _SCAN_SHARE)
             self._look_for_workers(time.monotonic() + pause_s)
             self._look_for_copies()
             self._long_wait = self._failed_rendezvous() or self._long_wait
