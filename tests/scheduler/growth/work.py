@@ -1,5 +1,6 @@
 """Work, counted in lines of Python, which no busy machine changes."""
 
+import gc
 import sys
 from collections.abc import Callable
 
@@ -13,10 +14,13 @@ def work_of(action: Callable[[], object]) -> int:
         lines += event == "line"
         return count
 
-    before = sys.gettrace()
+    before, collects = sys.gettrace(), gc.isenabled()
+    gc.disable()  # or the finalizers of any garbage would count
     sys.settrace(count)
     try:
         action()
     finally:
         sys.settrace(before)
+        if collects:
+            gc.enable()
     return lines
