@@ -77,6 +77,7 @@ def test_every_job_since_the_backup_comes_back_with_its_end_dates_and_charge(tmp
         waiting, idle = submit("--exclude server0 --hold"), submit("--hold")
         eventually(runs.exists)
         site.step("store backup", backup)
+        [in_backup_s] = site.used_s([None, None])
 
         (tmp_path / "end").touch()
         site.run(f"release {waiting}")
@@ -88,9 +89,9 @@ def test_every_job_since_the_backup_comes_back_with_its_end_dates_and_charge(tmp
         assert [code for _, code in states] == [3, 0, 0, 4, 0]
         ran = runs.read_text()
         hour_s = min(dates_s) // 3600 * 3600
-        bounds_s = [None, *range(int(hour_s) + 3600, int(time.time()), 3600), time.time() + 1, None]
-        time.sleep(2)  # so that the log's date is beyond the last bound
-        by_hour_s = site.used_s(bounds_s)
+        hours_s = [None, *range(int(hour_s) + 3600, int(time.time()), 3600), None]
+        by_hour_s, idle_since_s = site.used_s(hours_s), time.time() + 2
+        time.sleep(2)
         for number, agent in enumerate(site.lab.agents):
             eventually(lambda agent=agent: not any((agent.data / "held").iterdir()))
             site.lab.power_off(number)
@@ -121,5 +122,8 @@ def test_every_job_since_the_backup_comes_back_with_its_end_dates_and_charge(tmp
         assert back[0] == states
         assert back[1] == pytest.approx(dates_s, abs=2)
         assert back[2] == pytest.approx(charges_s, abs=1)
-        assert site.used_s(bounds_s) == pytest.approx(by_hour_s, abs=8)
+        assert site.used_s([None, None]) == pytest.approx([sum(by_hour_s)], abs=len(jobs))
+        # What came back has its own dates. Only the backup's usage is spread between two readings.
+        assert site.used_s([idle_since_s, None]) <= [in_backup_s]
+        assert site.used_s(hours_s) == pytest.approx(by_hour_s, abs=in_backup_s + 8)
         assert runs.read_text() == ran and "former.key" not in site.attempt("doctor").stdout
