@@ -24,6 +24,6 @@ The component leaves that list only if the script is to go on without it. While 
 | Revive a finished component at a requeue. | An end is final: dependents and the history have been told. |
 | **Hold it, with no servers, until the script ends or is queued.** | Chosen. It is shown as pending meanwhile. |
 
-## What is left
+## A step whose peer was ended
 
-A step in one component may exit well because its peer in another has just been ended. If the script waits only for that step, and its own server has yet to hear, it goes on.
+It may exit well, in a component that has yet to hear. So [its `srun` asks the others](bugs/step-followed-its-peer-in-another-component.md) before it returns.

@@ -1,5 +1,6 @@
 """Every end of a batch job comes to the same, whichever component has its trainer."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -52,6 +53,27 @@ def test_nor_if_its_script_is_the_last_to_hear(
         agent.start()
     assert client.wait(job, DEADLINE_S).state == ("succeeded" if "requeue" in end else "cancelled")
     assert not Path("published").exists()
+
+
+@pytest.mark.parametrize("end", ["scancel {}", "scancel {}+1"])
+def test_a_step_that_follows_its_peer_in_another_component_awaits_the_word(
+    lab: Lab, client: Client, end: str
+) -> None:
+    follow = "touch follows; until [ -e saved ]; do sleep 0.05; done; echo left"
+    steps = f'srun --het-group=1 sh -c "{TRAINER}" &\nsrun -o seen sh -c "{follow}"'
+    job = sbatch(f"\n{SHAPES['two'][0]}\n{steps}\ntouch published")
+    eventually(lambda: Path("began").exists() and Path("follows").exists())
+    (agent := lab.agents[client.status(job).tasks[0].server]).kill()
+    try:
+        printed(end.format(job))
+        eventually(lambda: Path("seen").read_text() and later(client, job)[0].finished_s)
+        time.sleep(1)  # for a script that is not held
+        assert not Path("published").exists()
+    finally:
+        agent.start()
+    ended, goes_on = client.wait(f"{job}+0", DEADLINE_S), "+" in end
+    assert ended.state == ("succeeded" if goes_on else "cancelled")
+    assert Path("published").exists() == goes_on
 
 
 def later(client: Client, job: str):

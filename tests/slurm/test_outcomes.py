@@ -111,14 +111,30 @@ def test_a_script_that_requeues_itself_after_a_declined_stop_runs_again(client: 
 @pytest.mark.parametrize(
     ("lines", "why"),
     [
-        ("srun echo $(seq 60000)", "over the limit"),
-        ("srun echo $'caf\\xe9'", "not UTF-8"),
+        ("srun echo $(for _ in {1..9}; do printf '\\1%.0s' {1..99999}; echo; done)", "over the"),
         ('rm "$HOCKET_STEP_KEY"; srun true', "No such file"),
     ],
 )
 def test_a_step_that_cannot_be_sent_fails_the_job(client: Client, lines: str, why: str) -> None:
     ended = client.wait(submit(f"\n#SBATCH --gpus=1\n{lines}; true"), DEADLINE_S)
     assert ended.state == "failed" and why in ended.reason
+
+
+def test_a_step_gets_any_command_that_its_script_could_run(client: Client) -> None:
+    job = submit(r"""
+        #SBATCH -N2
+        srun sh -c 'echo $#' - $(seq 100000)
+        export OLD=$'\xe8'; mkdir $OLD; cd $OLD; ln -s /bin/sh $OLD
+        srun -n1 -N1 ./$OLD -c 'printf %s "$OLD" "$1" "${PWD##*/}" | od -An -tx1' - $'\xe9'
+        """)
+    assert [it.strip() for it in output(client, job)] == ["100000", "100000", "e8 e9 e8"]
+
+
+@pytest.mark.parametrize(("file", "is_lost"), [("/dev/full", True), ("log", False)])
+def test_the_status_says_if_a_file_of_srun_lost_output(client: Client, file, is_lost) -> None:
+    job = submit(f"\n#SBATCH -N2\nsrun -r1 -N1 srun --overlap -N1 --output={file} echo result")
+    ended = client.wait(job, DEADLINE_S)
+    assert ended.state == "succeeded" and ("file of srun's" in ended.lost_output) == is_lost
 
 
 def test_lost_output_is_shown_in_the_status_and_the_log(client: Client) -> None:

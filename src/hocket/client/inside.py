@@ -4,6 +4,7 @@ They need no user's credentials and no scheduler: each server's shim is reached 
 that opens this attempt and nothing else.
 """
 
+import json as plain_json
 import os
 import signal
 import socket
@@ -15,7 +16,7 @@ from functools import cache, partial
 from pathlib import Path
 from typing import Any, Literal, TypeVar, cast
 
-from msgspec import Raw, Struct, json
+from msgspec import Raw, Struct, json, to_builtins
 
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.idle import Idle
@@ -33,7 +34,14 @@ from hocket.site.linux import SI_QUEUE
 from hocket.site.prctl import STEP_CLIENT_TITLE, name_thread
 from hocket.site.signal_wait import take_signal
 
-__all__ = ["forward_signals", "lost_servers", "merged", "next_step_number", "start_step"]
+__all__ = [
+    "forward_signals",
+    "lost_servers",
+    "merged",
+    "next_step_number",
+    "note_lost_output",
+    "start_step",
+]
 
 FORWARDED = [
     signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")
@@ -83,9 +91,23 @@ def next_step_number() -> int | None:
     return Teller(_shim_on(0).tell).tell(steps.News("asking", counts_a_step=True)).step_number
 
 
+def note_lost_output() -> None:
+    """For the job's status."""
+    with suppress(Refused):
+        if steps.VISITOR_VARIABLE not in os.environ:
+            Teller(_shim_on(0).tell).tell(steps.News("asking", has_lost_output=True))
+
+
 @cache
 def _teller(pid: int) -> Teller:
-    return Teller(_shim_on(0).tell)
+    return Teller(_shim_on(0).tell, _goes_on)
+
+
+def _goes_on(part: int) -> bool:
+    """No shim of a component signals its processes before all of them know that it ends."""
+    with suppress(Refused, OutcomeUnknown):
+        return not _shim_on(0, part).tell("asking", steps.News("asking")).is_ending
+    return False
 
 
 def _of_part(name: str, part: int) -> str:
@@ -225,13 +247,12 @@ class _Shim:
         within_s: float,
     ) -> Answer:
         job, key = _of_part("JOB", self._part), _of_part("KEY", self._part)
-        body, for_visitor = Raw(json.encode(given)), steps.VISITOR_VARIABLE in os.environ
+        body, for_visitor = Raw(_encoded(given)), steps.VISITOR_VARIABLE in os.environ
         own_rank = int(os.environ.get("HOCKET_SHIM_NODE", 0))
         request = steps.ShimRequest(verb, step, body, job, key, "", for_visitor, own_rank)
         if len(line := json.encode(request) + b"\n") > steps.MAX_REQUEST_BYTES:
-            raise Refused(
-                "too_large", f"the step is over the limit of {steps.MAX_REQUEST_BYTES} bytes"
-            )
+            most = f"{steps.MAX_REQUEST_BYTES} bytes"
+            raise Refused("too_large", f"the step is over the limit of {most}")
         connection = self._connect(within_s)
         try:
             connection.sendall(line)
@@ -270,6 +291,13 @@ class _Shim:
             if (is_not_there or is_of_another_job) and self._has_answered:
                 raise Refused("conflict", f"{NO_SHIM} {host}") from None
             raise Unavailable("unavailable", f"{host} cannot be reached ({error})") from None
+
+
+def _encoded(given: Struct) -> bytes:
+    """A command or a variable need not be UTF-8, and only Python's own JSON can carry that."""
+    if isinstance(given, steps.StartStep):
+        return plain_json.dumps(to_builtins(given), separators=(",", ":")).encode()
+    return json.encode(given)
 
 
 @cache

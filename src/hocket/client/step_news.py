@@ -7,7 +7,7 @@
     warned    it has had the job's warning, and asks whether that is because the job has finished
     finished  that it has; this is for the other servers, whose time limit then fails nothing
     asking    which servers a job with `--no-kill` has lost, whether the job has been signalled, and
-              for an srun on another server the number of its step
+              for an srun on another server the number of its step; it also tells of lost output
 
 So whether the job has succeeded does not rest on its script's care with exit codes. A process that
 is killed leaves its steps open, and then a server that is found lost counts as having had work.
@@ -17,7 +17,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -52,30 +52,46 @@ def is_of_an_end(error: Exception) -> bool:
 class Teller:
     """One for each process. It is thread-safe."""
 
-    def __init__(self, send: Callable[[str, steps.News], steps.Heard]) -> None:
-        self._send = send
+    def __init__(
+        self,
+        send: Callable[[str, steps.News], steps.Heard],
+        goes_on: Callable[[int], bool] = lambda _: False,
+    ) -> None:
+        """`goes_on`: whether a component itself says that it is not being ended."""
+        self._send, self._goes_on = send, goes_on
+        self._parts: set[int] = set()
         self._lock = threading.Lock()
         self._open: set[str] = set()
         self._name = "asking"
         self._standstill = Standstill(time.monotonic())
         self._over = steps.News("over")
 
-    def opening(self, step: str) -> None:
+    def opening(self, step: str, part: int) -> None:
         """Raises `Refused` if the job is ending. Each further try to start a step asks again."""
         with self._lock:
             if not self._open:
                 self._name = secrets.token_hex(16)
                 self._standstill, self._over = Standstill(time.monotonic()), steps.News("over")
-            if not self._open or step in self._open:
-                self.tell(steps.News("open"))
+                self._parts = set()
+            parts = self._parts | {part} - {0}
+            if not self._open or step in self._open or parts != self._parts:
+                self.tell(steps.News("open", parts=tuple(parts)))
             self._open.add(step)
+            self._parts = parts
 
-    def over(self, step: str) -> None:
+    def over(self, step: str) -> tuple[int, ...]:
+        """After the last, it returns the later components in which others still have steps."""
         with self._lock, suppress(Refused):
             was_last = self._open == {step}
             self._open.discard(step)
             if was_last:
-                self.tell(self._over)
+                return self.tell(self._over).parts
+        return ()
+
+    def await_peers_in(self, parts: Iterable[int]) -> None:
+        """A step may have ended only because its peer in one of these was ended."""
+        for part in parts:
+            self.await_word_of(part, self._goes_on)
 
     def note_events(self, page: steps.StepEvents) -> None:
         if any(isinstance(event, steps.Output) for event in page.events):
@@ -91,12 +107,14 @@ class Teller:
         with self._lock, suppress(Refused):
             self.tell(news)
 
-    def await_word_of(self, part: int) -> None:
+    def await_word_of(self, part: int, goes_on: Callable[[int], bool] = lambda _: False) -> None:
         """A component cannot know whether it ends alone or with the script, which must not go on
         meanwhile. So this returns once it has ended alone, or the script has been signalled.
         """
         with self._lock, suppress(Refused):
-            while not (has_ended(part) or self.tell(steps.News("asking")).is_signalled):
+            while not (
+                has_ended(part) or goes_on(part) or self.tell(steps.News("asking")).is_signalled
+            ):
                 time.sleep(STEP_NEWS_S)
 
     def tell(self, news: steps.News) -> steps.Heard:
@@ -134,11 +152,13 @@ class OwnStep(Step):
         self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str
     ) -> Gives:
         if route is routes.START_STEP:
-            self._teller.opening(step)
+            self._teller.opening(step, self.part)
         answer = self._ask_shim(route, given, within_s, step=step)
         if isinstance(answer, steps.StepEvents):
             self._teller.note_events(answer)
-        if route is routes.END_STEP or (isinstance(answer, steps.StepEvents) and answer.complete):
+            if answer.complete:
+                self._teller.await_peers_in(self._teller.over(step))
+        elif route is routes.END_STEP:
             self._teller.over(step)
         return answer
 

@@ -34,7 +34,7 @@ IN_ANOTHER_PART = (1 << 20) - 1  # for a lost step, as the highest node rank tha
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
 ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"  # in a shim's refusals
 
-MAX_REQUEST_BYTES = 256 * 1024  # to a shim
+MAX_REQUEST_BYTES = 4 << 20  # to a shim: twice what Linux usually lets a command have
 MAX_WRITE_BYTES = 64 * 1024
 
 StepName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,32}$(?!\n)")]
@@ -151,6 +151,8 @@ class News(Struct, frozen=True):
     node_rank: Position = 0  # of the step that was refused or lost
     is_gone: bool = False  # with `lost`: so is that server's shim, and not only the step
     counts_a_step: bool = False  # with `asking`: it needs the number of the job's next step
+    has_lost_output: bool = False  # with `asking`: a file did not take a step's output
+    parts: tuple[int, ...] = ()  # with `open`: the later components in which it has steps
     # With `over`: when the first of those steps' processes failed, by the job's clock, if one did.
     failed_s: float = 0.0
     quiet_s: float = 0.0  # for how long they had printed nothing by then; see `client.standstill`
@@ -161,6 +163,8 @@ class Heard(Struct, frozen=True):
     lost: tuple[int, ...] = ()  # to `asking`: the node ranks that the job goes on without
     is_signalled: bool = False  # to `asking`: the job is ending, and its script cannot go on
     step_number: int | None = None  # to `counts_a_step`, which a shim of 0.5 passes over
+    is_ending: bool = False  # to `asking`: the job's processes may have been told to end
+    parts: tuple[int, ...] = ()  # to `over`: the later components in which others have steps open
 
 
 class ShimRequest(Struct, frozen=True):

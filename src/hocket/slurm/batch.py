@@ -23,7 +23,7 @@ from hocket.slurm import pyxis
 from hocket.slurm.allocation import Allocation, allocate, variables_of
 from hocket.slurm.commands import SBATCH, overridden
 from hocket.slurm.early_checks import check_steps, needs_runtime
-from hocket.slurm.environment import exported, job_named, umask_variable
+from hocket.slurm.environment import exported_as_text, job_named, umask_variable
 from hocket.slurm.node_ranges import allocate_range
 from hocket.slurm.options import UNLIMITED_S, Options, cannot_honour, is_on, number, time_limit_s
 from hocket.slurm.script import check_text, options_of, read_script
@@ -192,7 +192,7 @@ def allocation_fields(
     if len(allocation.gpus) > 1 and sum(allocation.gpus) < (held := allocation.accelerators):
         holds = f"holds {'up to ' * bool(size_range)}{held} accelerators"
         tell(f"A job of several servers takes whole ones, so it {holds}.")
-    variables = exported(options.get("export", "ALL"), login_variables())
+    variables = exported_as_text(options.get("export", "ALL"), login_variables())
     fields = {
         **{field: options[name] for name, field in _AS_THEY_ARE.items() if options.get(name)},
         **pyxis.job_fields(options),

@@ -25,10 +25,16 @@ def exported(export: str, everything: dict[str, str]) -> Exported:
     inherited = {name: os.environ[name] for name in (*SITE_VARIABLES, *named) if name in os.environ}
     if any(item.upper() == "ALL" for item in items):
         inherited = everything | inherited
-    for name, value in inherited.items():
+    return Exported(inherited, named, dict(item.split("=", 1) for item in items if "=" in item))
+
+
+def exported_as_text(export: str, everything: dict[str, str]) -> Exported:
+    """For variables that go through the scheduler."""
+    found = exported(export, everything)
+    for name, value in found.inherited.items():
         if NOT_TEXT.search(name + value):
             raise HocketError(f"the variable {name!a} cannot be passed on, since it is not UTF-8")
-    return Exported(inherited, named, dict(item.split("=", 1) for item in items if "=" in item))
+    return found
 
 
 def umask_variable() -> dict[str, str]:

@@ -32,7 +32,7 @@ from hocket.slurm import pyxis
 from hocket.slurm.batch import allocation_fields
 from hocket.slurm.commands import SBATCH, SRUN, check_one_component, overridden
 from hocket.slurm.deputy import OF_A_NODE, Caller, this_caller
-from hocket.slurm.environment import exported
+from hocket.slurm.environment import exported_as_text
 from hocket.slurm.options import Options, cannot_honour, is_on, time_limit_s
 from hocket.slurm.other_tables import REFUSED_BY_SALLOC
 from hocket.slurm.shape import GPU_OPTIONS
@@ -108,7 +108,7 @@ def _of_new_job(options: Options, command: list[str]) -> Options:
 
 def _with_own_ranks(command: list[str], options: Options, caller: Caller) -> list[str]:
     """A job's command is given torchrun's variables over its submitter's."""
-    inherited, _, assigned = exported(options.get("export", "ALL"), caller.variables)
+    inherited, _, assigned = exported_as_text(options.get("export", "ALL"), caller.variables)
     own = [f"{k}={it}" for k, it in (inherited | assigned).items() if _OF_TORCHRUN.fullmatch(k)]
     return through_env(own, command) if own else command
 
@@ -233,7 +233,7 @@ def _allocate(
 
 
 def _plain_step(command: list[str], options: Options, caller: Caller) -> StepSpec:
-    inherited, _, assigned = exported(options.get("export", "ALL"), caller.variables)
+    inherited, _, assigned = exported_as_text(options.get("export", "ALL"), caller.variables)
     fields = {
         "command": command,
         "env": inherited | assigned,

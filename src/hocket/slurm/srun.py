@@ -22,8 +22,15 @@ from hocket.agent.shim.batch_folder import DEPUTY_OPTION, next_step
 from hocket.agent.shim.job_signals import NAME_VARIABLE
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
-from hocket.client.inside import forward_signals, lost_servers, merged, next_step_number, start_step
-from hocket.client.logins import NOT_TEXT, own_variables
+from hocket.client.inside import (
+    forward_signals,
+    lost_servers,
+    merged,
+    next_step_number,
+    note_lost_output,
+    start_step,
+)
+from hocket.client.logins import own_variables
 from hocket.client.step_news import is_of_an_end
 from hocket.client.steps import Output, Step, StepLost, StepSpec
 from hocket.gate import job_servers
@@ -130,7 +137,7 @@ def _pieces(
         asked.append((options, replace(wanted, container=_container(options))))
     numbered = as_one_step(laid_out, _next_number(shared))
     for (options, wanted), tasks in zip(asked, numbered, strict=True):
-        tidying.callback((streams := Streams(options)).remove_marks)
+        tidying.callback((streams := Streams(options, note_lost_output)).remove_marks)
         for task in tasks:
             streams.open(task.rank, task.pattern_values())
         files = streams.variables(tasks[0].pattern_values())
@@ -172,8 +179,6 @@ def _read(given: Options, command: list[str], where: Component) -> Options:
     """The options, with those of the variables. Every value is checked before any task starts."""
     if not (command and command[0]):
         raise HocketError("say what to run")
-    for word in filter(NOT_TEXT.search, command):
-        raise HocketError(f"the word {word!a} cannot be passed on, since it is not UTF-8")
     own = os.environ.get("SLURM_JOB_ID")
     if given.get("jobid", own) != own and not _is_here(given["jobid"]):
         raise cannot_honour(f"--jobid={given['jobid']}", "use `hocket exec` for another job")

@@ -104,7 +104,7 @@ class Streams:
     It writes whole lines, so that those of different tasks and steps are not cut into each other.
     """
 
-    def __init__(self, options: Options) -> None:
+    def __init__(self, options: Options, note_loss: Callable[[], None] = lambda: None) -> None:
         output, error = options.get("output", ""), options.get("error", "")
         self._patterns = {
             stream: {"none": os.devnull, "all": ""}.get(pattern.lower(), pattern)
@@ -116,7 +116,7 @@ class Streams:
         self._appends = options.get("open-mode", usual_mode)[:1].lower() == "a"
         self._labels = "label" in options
         self._is_unbuffered = "unbuffered" in options
-        self._has_complained = False
+        self._note_loss, self._has_complained = note_loss, False
         self.has_lost_stdout = False  # its own, which a script may take for a result
         self._by_path: dict[Path, int] = {}
         self._mark, self._marks = os.urandom(8).hex(), list[Path]()
@@ -153,9 +153,7 @@ class Streams:
         except BrokenPipeError:  # as in `srun ... | head`
             raise
         except OSError as error:  # a full disk costs output, and the tasks go on
-            if not self._has_complained:
-                say(f"srun: error: output is being lost: {error.strerror}")
-            self._has_complained = True
+            self._complain(f"is being lost: {error.strerror}")
             self.has_lost_stdout |= self._targets[task, stream] == _STDOUT
 
     def finish(self, task: int) -> None:
@@ -168,12 +166,18 @@ class Streams:
                 if stat.S_ISREG(os.fstat(file).st_mode):
                     os.fsync(file)
             except OSError as error:
-                say(f"srun: error: output may be lost: {error.strerror}")
+                self._complain(f"may be lost: {error.strerror}")
 
     def remove_marks(self) -> None:
         """For once no shim has anything more for the files."""
         for mark in self._marks:
             step_files.remove_mark(mark)
+
+    def _complain(self, what: str) -> None:
+        if not self._has_complained:
+            say(f"srun: error: output {what}")
+            self._note_loss()
+        self._has_complained = True
 
     def _goes_straight(self, task: int, stream: str) -> bool:
         """A lone task on a terminal may be showing a prompt."""

@@ -81,10 +81,16 @@ def listed(steps: list[Step]) -> Json:
         "steps": [
             {
                 "number": step.holder,
-                "name": str(step.processes[0].variables.get(NAME_VARIABLE, ""))[:_MOST_LETTERS],
+                "name": _name_of(step),
                 "started_s": step.started_s,
                 "tasks": len(step.processes),
             }
             for step in steps
         ]
     }
+
+
+def _name_of(step: Step) -> str:
+    """A program's name need not be UTF-8."""
+    name = str(step.processes[0].variables.get(NAME_VARIABLE, ""))[:_MOST_LETTERS]
+    return name.encode(errors="replace").decode()

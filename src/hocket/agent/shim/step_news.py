@@ -17,6 +17,7 @@ from hocket.agent.timeouts import STEP_FAILURE_COUNTS_S
 MOST_OPEN = 4096  # any more are not listed, and count as open for good
 _MOST_NODE_RANK = 1 << 20
 _MOST_S = 1e10
+_MOST_PARTS = 128  # as in `model.parts`
 
 
 class StepNews:
@@ -26,9 +27,9 @@ class StepNews:
         self.has_finished = False  # its command has ended well, by its own will
         self.holds_back = True  # until the job has been signalled
         self.is_held = False  # for good, so that each server answers for its own steps
-        self.runs_traps = self.has_refused_a_trap = False
+        self.runs_traps = self.has_refused_a_trap = self.has_lost_output = False
         self._lock = threading.Lock()
-        self._open: set[str] = set()
+        self._open: dict[str, bytes] = {}  # by teller, the later components that it uses
         self._has_overflowed = self._was_refused = False
         self.seen_gone = frozenset[int]()  # node ranks; the scheduler's word may come much later
         self._lost_peer: int | None = None
@@ -42,6 +43,11 @@ class StepNews:
     def is_bad(self) -> bool:
         return self._was_refused or self.has_lost_a_step
 
+    @property
+    def parts_at_work(self) -> list[int]:
+        with self._lock:
+            return sorted(set(b"".join(self._open.values())))
+
     def hear(self, teller: str, body: Json, is_ending: bool) -> bool:
         """Takes a `model.steps.News`. True if it is bad, as any start is in an ending job."""
         what, node_rank = body["what"], int(body.get("node_rank", 0))
@@ -50,10 +56,11 @@ class StepNews:
             raise ValueError("a time is out of bounds")
         if not 0 <= node_rank < _MOST_NODE_RANK:
             raise ValueError("the node rank is out of bounds")
+        parts = bytes(sorted({*body.get("parts", ())}.intersection(range(1, _MOST_PARTS))))
         with self._lock:
             if what == "over":
                 self._failure = (time.monotonic(), failed_s, quiet_s) if failed_s else None
-                self._open.discard(teller)
+                self._open.pop(teller, None)
                 return False
             if what == "lost" and self._bears_losses:
                 if body.get("is_gone") and node_rank and len(self.seen_gone) < MOST_OPEN:
@@ -61,7 +68,7 @@ class StepNews:
                 return False
             if what == "open" and not is_ending:
                 if len(self._open) < MOST_OPEN:
-                    self._open.add(teller)
+                    self._open[teller] = max(parts, self._open.get(teller, b""), key=len)
                 else:
                     self._has_overflowed = True
                 return False

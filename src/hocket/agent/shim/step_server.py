@@ -18,6 +18,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
+from typing import BinaryIO
 
 from hocket.agent.shim.orders import LISTENER, TMPFS, Json, Orders
 from hocket.agent.shim.step_port import StepPort
@@ -25,7 +26,8 @@ from hocket.agent.shim.steps import Refusal, Steps
 from hocket.agent.timeouts import SHIM_POLL_S, STEP_CONNECTION_S
 from hocket.site import linux
 
-MOST_REQUEST_BYTES = 256 * 1024
+MOST_REQUEST_BYTES = 4 << 20
+HUGE_REQUEST_BYTES = 256 * 1024  # only one at a time is read beyond this
 MOST_CONNECTIONS = 256  # of each kind
 MOST_HANDSHAKES = 32
 LARGE_REQUEST_BYTES, MOST_LARGE_REQUESTS = 4096, 4  # since JSON grows as it is read
@@ -93,6 +95,7 @@ class _Server:
         self._tls = _tls_wrapper(key) if key else None
         self._room = threading.Semaphore(MOST_CONNECTIONS)
         self._large = threading.Semaphore(MOST_LARGE_REQUESTS)
+        self._huge = threading.Lock()
         self._handshakes = deque[socket.socket]()
         self._lock = threading.Lock()
         self._is_closed = False
@@ -120,10 +123,19 @@ class _Server:
                 return
             try:
                 with connection.makefile("rb") as lines:
-                    while (line := lines.readline(MOST_REQUEST_BYTES)).endswith(b"\n"):
-                        connection.sendall(json.dumps(self._reply(line)).encode() + b"\n")
+                    while reply := self._reply_to_next(lines):
+                        connection.sendall(json.dumps(reply).encode() + b"\n")
             finally:
                 self._room.release()
+
+    def _reply_to_next(self, lines: BinaryIO) -> Json | None:
+        if (line := lines.readline(HUGE_REQUEST_BYTES)).endswith(b"\n"):
+            return self._reply(line)
+        if len(line) < HUGE_REQUEST_BYTES:
+            return None
+        with self._huge:
+            line += lines.readline(MOST_REQUEST_BYTES - len(line))
+            return self._reply(line) if line.endswith(b"\n") else None
 
     def _shake_hands(self, plain: socket.socket) -> socket.socket:
         """Nobody can keep the job out by waiting here, since the oldest has to go."""

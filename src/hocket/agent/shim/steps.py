@@ -257,6 +257,8 @@ class Steps:
         kept = [piece for step in steps for piece in step.untaken()]
         if dropped_bytes := sum(step.dropped_bytes for step in self._steps.values()):
             return kept, f"{dropped_bytes} bytes of a step's were dropped while its srun was away"
+        if self.news.has_lost_output and not kept:
+            return kept, "a file of srun's could not be written in full"
         return kept, "srun did not take a step's last output; this server's log has it" * bool(kept)
 
     def _is_awaited(self, step: Step) -> bool:
@@ -308,7 +310,12 @@ class Steps:
             return {"step_number": count_a_step(self._orders["batch"])}
         if body["what"] == "asking":
             lost = () if self.news.is_held else self.news.seen_gone.union(self.peers.lost)
-            return {"lost": sorted(lost), "is_signalled": not self.news.holds_back}
+            self.news.has_lost_output |= bool(body.get("has_lost_output"))
+            return {
+                "lost": sorted(lost),
+                "is_signalled": not self.news.holds_back,
+                "is_ending": self._is_closed or self.news.is_held or is_shutting_down(),
+            }
         if body["what"] in ("warned", "finished"):
             self.news.has_finished |= body["what"] == "finished" and not self._orders["processes"]
             return {"has_finished": self.news.has_finished}
@@ -317,7 +324,7 @@ class Steps:
             raise Refusal("retry_later", "the job has yet to be signalled")
         if is_bad and body["what"] == "open":
             raise _too_late()
-        return {}
+        return {"parts": self.news.parts_at_work} if body["what"] == "over" else {}
 
     def _ask_to_start(self, name: str, body: Json, is_own: bool) -> None:
         self._clear_the_way(body["spec"])
