@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from hocket.store.programs import find_programs
-from tests.known_bugs import known_bug, the_bug
 from tests.slurm.real_slurm import NEWEST
 
 SCRIPT = Path(__file__).with_name("under_slurm.sh")
@@ -15,6 +14,20 @@ sbatch --gpus-per-node=2 --time=30 --wrap 'srun hocket up' && await "up n1 up"
 long=$(submit --time-limit 2h -- true)
 hocket wait "$(submit --time-limit 1m -- true)"
 hocket status "$long" --json >long
+hocket why "$long" >why
+scontrol update job=1 timelimit=180 && hocket wait "$long"
+hocket down && await '[ -z "$(squeue -h)" ]'
+"""
+A_NODE_DIES = """
+sbatch -N4 --no-kill --gpus-per-node=2 -o guest-%j.out --wrap 'srun --no-kill hocket up'
+await "up n1 up n2 up n3 up n4 up"
+hocket drain n1 && hocket drain n3 && hocket drain n4
+moves=$(submit --restarts 1 -- sh -c "$trains" moves) && await "[ -s moves ]"
+hocket undrain n3 && hocket undrain n4
+stays=$(submit -- sh -c "$trains" stays) && await "[ -s stays ]"
+scontrol update node=n2 state=down reason=dead
+await '[ -e site/guest/terms/2.hosts ] && [ "$(wc -l <moves)" = 2 ]'
+touch moves.go stays.go && await "hocket wait $moves && hocket wait $stays"
 hocket down && await '[ -z "$(squeue -h)" ]'
 """
 
@@ -27,12 +40,20 @@ def on_login_node(script, folder):
 
 
 @pytest.mark.slow
-@known_bug("a guest does not know when its allocation ends, and starts jobs that cannot finish")
 def test_a_job_with_no_restarts_is_not_started_where_its_limit_outlasts_the_allocation(tmp_path):
     functions = SCRIPT.read_text().partition("\n\n")[0]
     on_login_node(f"{functions}{BEFORE_THE_END}", tmp_path)
-    with the_bug():
-        assert json.loads((tmp_path / "long").read_text())["state"] == "queued"
+    assert json.loads((tmp_path / "long").read_text())["state"] == "queued"
+    assert "the end of the allocation real-1.0" in " ".join((tmp_path / "why").read_text().split())
+
+
+@pytest.mark.slow
+def test_a_node_that_slurm_takes_away_is_fenced_and_its_replica_moves(tmp_path):
+    functions = SCRIPT.read_text().partition("\n\n")[0]
+    on_login_node(f"{functions}{A_NODE_DIES}", tmp_path)
+    hosts = json.loads((tmp_path / "site/guest/terms/2.hosts").read_text())
+    assert hosts == ["n1", "n3", "n4"]
+    assert [len((tmp_path / it).read_text()) for it in ("moves", "stays")] == [2, 1]
 
 
 @pytest.mark.slow

@@ -133,6 +133,7 @@ class Keeper:
         records, name = self._records, self._node.name
         if not (term := records.term()).hosts:
             if term.allocation == self._allocation and not records.is_ready(term, name):
+                self._stop_replicas()
                 records.note_ready(term, name)
             return None if term.number else self._tell_if_alone()
         if term != self._term:  # an agent reads site.toml only when it starts; its jobs run on
@@ -144,6 +145,14 @@ class Keeper:
         if self._server is not None:
             self._run_agent(self._server)
         return None
+
+    def _stop_replicas(self) -> None:
+        """For good, since other nodes may now be given their disks."""
+        folders = [self._records.replica_folder(it) for it in range(len(self._term.hosts))]
+        processes = [self._running[it][0] for it in folders if it in self._running]
+        kill(with_descendants(list(filter(is_alive, processes))))
+        self._term = Term()
+        self._stop(*folders)
 
     def _run_replicas(self) -> None:
         for number, host in enumerate(self._term.hosts):

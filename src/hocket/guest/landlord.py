@@ -15,6 +15,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from hocket.model import hostlist
 from hocket.model.errors import HocketError
 from hocket.site.programs import run_program
 
@@ -72,6 +73,26 @@ class Step(NamedTuple):
     @property
     def name(self) -> str:
         return f"{self.cluster}-{self.job}.{self.step}" + f"+{self.restarts}" * bool(self.restarts)
+
+
+class Lease(NamedTuple):
+    """What Slurm now says of a running job."""
+
+    end_s: float | None
+    nodes: frozenset[str]
+
+
+def lease_of_step(name: str, node: str) -> Lease | None:
+    """Of the asker's own step, which runs on this node. None without Slurm's `squeue`."""
+    if not _slurms_own("squeue"):
+        return None
+    job = Step.named(name).job
+    for number, state, left, end, *nodes in _squeue(f"--jobs={job}", "--format=%A %T %L %e %N"):
+        names = frozenset(hostlist.expand("".join(nodes)) if number == job and nodes else ())
+        if state == "RUNNING" and node in names:
+            has_end = end.isdecimal() and left != "UNLIMITED"
+            return Lease(float(end) if has_end else None, names)
+    raise HocketError(f"squeue did not show the job {job} as running on {node}")
 
 
 def with_true_restarts(name: str) -> str:
@@ -153,8 +174,13 @@ def _ask(command: str, *options: str) -> str:
         raise HocketError(f"Slurm's {command} is not on the PATH")
     narrowing = "SQUEUE_", "SCONTROL_", "SLURM_CLUSTERS"
     variables = {name: it for name, it in os.environ.items() if not name.startswith(narrowing)}
-    line = [program, *options]
-    done = subprocess.run(line, env=variables, capture_output=True, text=True, check=False)
+    line, variables["SLURM_TIME_FORMAT"] = [program, *options], "%s"
+    try:
+        done = subprocess.run(
+            line, env=variables, capture_output=True, text=True, check=False, timeout=ANSWER_S
+        )
+    except subprocess.TimeoutExpired:
+        raise HocketError(f"{command} gave no answer in {ANSWER_S:g} s") from None
     if done.returncode:
         raise HocketError(done.stderr.strip() or f"{command} exited with {done.returncode}")
     return done.stdout

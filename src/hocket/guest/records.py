@@ -19,6 +19,7 @@ A file appears whole. Where several may want one, the first to link it has it. N
 another's lock, so a node may die or stand still at any moment.
 """
 
+import fcntl
 import os
 import shlex
 import stat
@@ -76,6 +77,13 @@ class Records:
     def lock_of(self, allocation: str, node: str) -> Path:
         """One path for all stays of a machine, by whichever link it reaches the site."""
         return self.folder.resolve() / "locks" / f"{lease_of(allocation)}@{node}"
+
+    def is_locked(self, allocation: str, node: str) -> bool:
+        """Whether that node's `hocket up` may still run."""
+        with self.lock_of(allocation, node).open("a") as lock, suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return False
+        return True
 
     def landlord(self) -> list[str]:
         if not _exists(self.landlord_file):
@@ -139,9 +147,12 @@ class Records:
     def tell_to_leave(self, allocation: str) -> None:
         replace_file(self._of(allocation) / "leave", b"")
 
-    def term(self) -> Term:
+    def term(self, number: int | None = None) -> Term:
+        """The latest, by default."""
         folder = self.folder / "terms"
-        if not (number := max(map(int, filter(str.isdecimal, _names(folder))), default=0)):
+        if number is None:
+            number = max(map(int, filter(str.isdecimal, _names(folder))), default=0)
+        if not number:
             return Term()
         hosts = _read(folder / f"{number}.hosts", tuple[str, ...])
         return Term(number, read_json(folder / str(number), str), hosts or ())

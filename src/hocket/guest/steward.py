@@ -1,7 +1,8 @@
 """What an allocation's first node does for the site, over and over.
 
 It takes the replicas if nobody has them, makes servers of its allocation's nodes, and fences and
-removes the servers of any allocation that has ended. Several stewards may do so at once, and each
+removes the servers of any allocation that has ended. It does both for a node that its own has lost,
+and keeps its own end in the calendar. Several stewards may do so at once, and each
 step can be repeated after a death at any point.
 """
 
@@ -19,7 +20,8 @@ from hocket.client import Client, Unavailable
 from hocket.guest import landlord, replicas
 from hocket.guest.allocation import MOST_REPLICAS, Allocation, Node
 from hocket.guest.records import Claim, Records, Term
-from hocket.model import api, routes, words
+from hocket.model import api, hostlist, routes, words
+from hocket.model.calendar_api import NewReservation, ReservationChange
 from hocket.model.errors import HocketError
 from hocket.model.listings import ServerQuery
 from hocket.model.pool import DEFAULT_POOL, Pool
@@ -32,6 +34,8 @@ EMULATED = "emulated"  # in place of a model of GPU
 GATHER_S = 20.0  # for all nodes to come, before the replicas' are chosen
 OFFERS_S = 8.0  # for those to show that they still live
 ASK_EVERY_S = 5.0  # about an allocation that is not heard
+LEASE_EVERY_S = 30.0  # about its own end and nodes
+FOR_GOOD_S = 366 * 86_400.0  # so that no job is promised a start after an allocation's end
 CALL_S, BUSY_PAUSE_S, CALM_PAUSE_S = 2.0, 0.3, 2.0
 QUIET_S = 15.0  # a shorter wait is not worth a line
 
@@ -48,6 +52,10 @@ class Steward:
         self._admitted: set[str] = set()
         self._claimed_s = math.inf  # when it first saw that the replicas are to run here
         self._may_be_missized = True  # servers have come or gone since it last saw the pools right
+        self._leased_s = -math.inf  # when it last asked about its own allocation
+        self._end_s: float | None = None
+        self._entered: tuple[float | None, str] = None, ""  # that end and its servers
+        self._lost: set[str] = set()  # of its own nodes
         self.dismissed = Event()
 
     def run(self) -> None:
@@ -65,6 +73,10 @@ class Steward:
     def tend(self) -> None:
         self._obstacles, is_served = set(), False
         with self._trying():
+            self._review_lease()
+        with self._trying():
+            if (term := self._records.term()).allocation == self._allocation.name:
+                self._give_up_if_short(term)
             if self._records.term().hosts:
                 self._tend_servers()
                 is_served = True
@@ -75,6 +87,32 @@ class Steward:
 
     def _nodes(self) -> list[Node]:
         return self._records.nodes(self._allocation.name)
+
+    def _review_lease(self) -> None:
+        """A node is lost once Slurm has taken it from the job, and its `hocket up` is gone."""
+        records, own = self._records, self._allocation
+        if own.is_named or time.monotonic() < self._leased_s + LEASE_EVERY_S:
+            return
+        try:
+            lease = landlord.lease_of_step(own.name, own.node)
+        finally:
+            self._leased_s = time.monotonic()
+        if not lease:
+            return
+        self._end_s = lease.end_s
+        if records.landlord() != list(landlord.ASK_SLURM):  # so Slurm's word proves nothing
+            return
+        for name in sorted({it.name for it in self._nodes()} - lease.nodes - self._lost):
+            if not records.is_locked(own.name, name):
+                records.note_done(own.name, name)
+                self._lost.add(name)
+                self._tell(f"The allocation {own.name} has lost {name}.")
+
+    def _give_up_if_short(self, term: Term) -> None:
+        """The replicas then move as they would from another allocation."""
+        if not self._lost.isdisjoint(term.hosts):
+            self._claimed_s = math.inf
+            self._records.claim_term(term.number + 1, term.allocation)
 
     @contextmanager
     def _trying(self) -> Iterator[None]:
@@ -128,8 +166,11 @@ class Steward:
     def _live_nodes(self, term: Term) -> list[Node]:
         """Those that have answered for this term. None while a likely host still may."""
         self._claimed_s = min(self._claimed_s, time.monotonic())
-        nodes = self._nodes()
+        nodes = [node for node in self._nodes() if node.name not in self._lost]
         live = [node for node in nodes if self._records.is_ready(term, node.name)]
+        if (last := self._records.term(term.number - 1)).allocation == term.allocation:
+            for name in sorted({*last.hosts} - self._lost - {node.name for node in live}):
+                raise HocketError(f"{name} may still run a replica")
         is_late = time.monotonic() > self._claimed_s + OFFERS_S
         return live if is_late or live[:MOST_REPLICAS] == nodes[:MOST_REPLICAS] else []
 
@@ -138,8 +179,25 @@ class Steward:
             self._drop_ended(client, client.servers(ServerQuery(out=True)))
             if len(self._admitted) < self._allocation.nodes:
                 self._admit_all(client)
+            self._enter_end(client, self._admitted)
             if self._may_be_missized:  # it looks again after a change, which may have met another's
                 self._may_be_missized = self._size_pools(client)
+
+    def _enter_end(self, client: Client, names: set[str]) -> None:
+        """Jobs are served without it, as when the calendar is full."""
+        own, servers = self._allocation.name, hostlist.compress(sorted(names - self._lost))
+        if self._entered == (wanted := (self._end_s, servers if self._end_s else "")):
+            return
+        with self._trying():
+            if not (self._end_s and servers):
+                _unreserve(client, own)
+            elif any(it.name == own for it in client.calendar()):
+                client.change_reservation(own, ReservationChange(self._end_s, servers=servers))
+            else:
+                new = NewReservation(own, self._end_s, None, FOR_GOOD_S, servers, maintenance=True)
+                why = "the allocation ends"
+                client.reserve(replace(new, reason=why, ends_allocation=True))
+            self._entered = wanted
 
     def _size_pools(self, client: Client) -> bool:
         """Returns whether any has changed."""
@@ -176,39 +234,51 @@ class Steward:
         for server in servers:
             if server.replica is None and (claim := self._records.claim_of(server.server)):
                 gone.setdefault(claim.allocation, []).append(server)
-        gone.pop(self._allocation.name, None)
+        own = gone.pop(self._allocation.name, [])
+        if lost := [server for server in own if server.name in self._lost]:
+            self._drop(client, lost, f"{self._allocation.name} has lost it")
         for allocation in filter(self._has_ended, gone):
-            self._may_be_missized = True
             with self._trying():
-                numbers = [str(it.server) for it in gone[allocation] if it.state != "fenced"]
-                for first in range(0, len(numbers), api.MOST_FENCED):
-                    some = tuple(numbers[first : first + api.MOST_FENCED])
-                    client.call(routes.FENCE_ALL, api.Fences(f"{allocation} has ended", some))
-                for server in gone[allocation]:
-                    with self._trying():
-                        client.call(routes.REMOVE_SERVER, api.Input(), server=server.server)
+                _unreserve(client, allocation)
+                self._drop(client, gone[allocation], f"{allocation} has ended")
+
+    def _drop(self, client: Client, servers: list[api.ServerView], why: str) -> None:
+        self._may_be_missized = True
+        with self._trying():
+            numbers = [str(it.server) for it in servers if it.state != "fenced"]
+            for first in range(0, len(numbers), api.MOST_FENCED):
+                some = tuple(numbers[first : first + api.MOST_FENCED])
+                client.call(routes.FENCE_ALL, api.Fences(why, some))
+            for server in servers:
+                with self._trying():
+                    client.call(routes.REMOVE_SERVER, api.Input(), server=server.server)
 
     def _admit_all(self, client: Client) -> None:
-        records, own, before = self._records, self._allocation.name, len(self._admitted)
+        records, own = self._records, self._allocation.name
         servers = client.servers()
         present = {it.name: it for it in servers}
         claims = {it.server: claim for it in servers if (claim := records.claim_of(it.server))}
-        for node in (node for node in self._nodes() if node.name not in self._admitted):
-            server = present.get(node.name) or self._add(client, node, present, claims)
-            claim = records.claim_server(server.server, Claim(own, node, server.rack))
-            present[node.name], claims[server.server] = server, claim
-            if claim.allocation != own:
-                self._obstacles.add(f"{node.name} is still a server of {claim.allocation}")
-                continue
-            if records.server_of(own, node.name) != server.server:
+        new: dict[str, int] = {}
+        with self._trying():
+            for node in (node for node in self._nodes() if node.name not in self._admitted):
+                server = present.get(node.name) or self._add(client, node, present, claims)
+                claim = records.claim_server(server.server, Claim(own, node, server.rack))
+                present[node.name], claims[server.server] = server, claim
+                if claim.allocation == own:
+                    new[node.name] = server.server
+                else:
+                    self._obstacles.add(f"{node.name} is still a server of {claim.allocation}")
+        self._enter_end(client, self._admitted | new.keys())  # before any of them can start a job
+        for name, number in new.items():
+            if records.server_of(own, name) != number:
                 if not records.is_made():  # a site that is made anew gives the number out again
                     records.note_made()
-                issue(load_site(records.site_folder), [Identity.server(server.server)])
-                records.put_server(own, node.name, server.server)
-            self._admitted.add(node.name)
+                issue(load_site(records.site_folder), [Identity.server(number)])
+                records.put_server(own, name, number)
             self._may_be_missized = True
-        if len(self._admitted) > before:
+        if new:
             replicas.admit_owner(records)
+            self._admitted |= new.keys()
 
     def _add(
         self,
@@ -234,6 +304,11 @@ class Steward:
         )
         newest = client.servers(ServerQuery(first=max(claims, default=0)))
         return next(it for it in reversed(newest) if it.name == node.name)
+
+
+def _unreserve(client: Client, allocation: str) -> None:
+    if any(it.name == allocation for it in client.calendar()):
+        client.unreserve(allocation)
 
 
 def pool_for(node: Node, pools: list[Pool]) -> Pool:

@@ -3,6 +3,9 @@
 One rule follows from it, which `fit` applies. A job that runs in a
 reservation may start only on its servers, and while it lasts. On the servers of any other, a job
 may start only if it can be gone before that begins: see `Request.stay_s`.
+
+The end of a guest's allocation is a weaker entry. It ends nothing, and keeps off only a job that
+says how long it may need, and cannot run again. Any other is better started than not.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -39,13 +42,18 @@ class Reservation(Struct, frozen=True, omit_defaults=True, gc=False):
     clocks_s: tuple[float, ...] = (0.0,)
     own_clocks_s: tuple[float, ...] = (0.0,)  # those by which it must be on, for its own jobs
     first_job: int = 0  # an earlier job that names it meant another of that name
+    ends_allocation: bool = False  # it is a maintenance too, and has the allocation's name
 
     @property
     def title(self) -> str:
+        if self.ends_allocation:
+            return f"the end of the allocation {self.name}"
         return f"the {'maintenance' if self.maintenance else 'reservation'} {self.name}"
 
     @property
     def period(self) -> str:
+        if self.ends_allocation:
+            return f"at {dates.in_utc(self.start_s)}"
         return f"from {dates.in_utc(self.start_s)} to {dates.in_utc(self.end_s)}"
 
     def is_meant_by(self, request: Request) -> bool:

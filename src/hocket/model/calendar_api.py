@@ -31,6 +31,7 @@ class NewReservation(Input, frozen=True):
     tenants: Names = ()  # whose jobs may run in it, as may those of `users`
     users: Names = ()
     reason: Line = ""
+    ends_allocation: bool = False  # from a guest, with `maintenance`
 
 
 class ReservationChange(Input, frozen=True):

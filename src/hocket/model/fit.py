@@ -86,6 +86,8 @@ def _outside_its_reservation(job: Request, scene: Scene) -> Iterator[Bar]:
 
 def _in_the_way(job: Request, scene: Scene, maintenance: bool) -> Iterator[Bar]:
     for entry in binding(own_of(job, scene.calendar, scene.now_s), scene.calendar):
+        if entry.ends_allocation and not job.needs_its_limit:
+            continue
         closes_s = entry.start_s - scene.stay_s
         # Its own may be over by the date, and on by another clock.
         is_own = entry.is_meant_by(job) and entry.admits(job.tenant, job.user)

@@ -310,6 +310,7 @@ class Makers:
         one, name = self._one, self._one(*ENTRIES)
         where = one({"servers": "server[1-2]"}, {"servers": "server4"}, {"count": 2}, {"pod": 0})
         whose = one({"maintenance": True}, {"users": USERS})
+        whose["ends_allocation"] = name == ENTRIES[-1] and "count" not in where
         return (NewReservation(name, self._ahead_s(), None, one(60.0, 900.0), **where, **whose),)
 
     def _stored(self):

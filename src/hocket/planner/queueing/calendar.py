@@ -67,10 +67,10 @@ class Calendar:
     def kind_of(self, request: Request) -> object:
         """Jobs for which this is the same have the same phases, whatever is entered later."""
         if not request.reservation:
-            return self.lead_s(request), request.borrow
+            return self.lead_s(request), bound_as(request)
         meant = tuple(it.first_job for it in self.entries if it.is_meant_by(request))
         whose = request.reservation, meant, request.tenant, request.user
-        return self.lead_s(request), request.borrow, whose
+        return self.lead_s(request), bound_as(request), whose
 
     def is_reserved(self, request: Request) -> bool:
         return bool(request.reservation and own_of(request, self.entries, self.now_s))
@@ -126,13 +126,18 @@ class Calendar:
         near = bisect_left(self._starts, True, key=lambda it: it[0] - lead_s > at_s + it[1])
         over = bisect_left(self._ends, True, key=lambda it: it[0] > at_s + it[1])
         own = own_of(request, self.entries, -math.inf) if request.reservation else None
-        key = near, over, request.borrow, own and (own.name, at_s)
+        key = near, over, bound_as(request), own and (own.name, at_s)
         if (closed := self._closed.get(key)) is None:
             if len(self._closed) >= ANSWERS_KEPT:
                 self._closed.clear()
             scene = self._scene._replace(calendar=self.entries, now_s=at_s, stay_s=lead_s)
             closed = self._closed[key] = all_of(fit.bars(request, scene, "calendar"))
         return closed
+
+
+def bound_as(request: Request) -> object:
+    """What decides which kinds of entry bind a job."""
+    return request.borrow, request.needs_its_limit
 
 
 def _in_order(dates_s: Iterator[tuple[float, Reservation]]) -> list[_Moment]:

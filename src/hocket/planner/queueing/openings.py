@@ -49,4 +49,4 @@ def openings(
 
 
 def _needs(job: Request) -> object:
-    return job.exclude, job.too_small, job.segment
+    return job.exclude, job.too_small, job.segment, job.needs_its_limit

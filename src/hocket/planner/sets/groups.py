@@ -83,6 +83,7 @@ def _merged(parts: list[Request], accelerators: int, width: int, min_run_s: floa
         cores=max(part.cores for part in parts),
         memory_gib=max(part.memory_gib for part in parts),
         needs_runtime=any(part.needs_runtime for part in parts),
+        needs_its_limit=any(part.needs_its_limit for part in parts),
         has_restarts=all(part.can_begin_again for part in parts),
         longest_stay_s=max(part.stay_s(min_run_s) for part in parts),
         avoid=tuple(dict.fromkeys(server for part in parts for server in part.avoid)),

@@ -52,6 +52,7 @@ def _reserved(state: State, command: Reserve) -> Steps[Reservation]:
         raise Refused("malformed", "give an end or a duration")
     first_job = state.ledger.next_job
     entry = Reservation(new.name, 0.0, 0.0, maintenance=new.maintenance, first_job=first_job)
+    entry = replace(entry, ends_allocation=new.ends_allocation and new.maintenance)
     entry = _with_terms(state, entry, new)
     return (yield from _with_servers(state, entry, new, command.chosen))
 
@@ -120,7 +121,8 @@ def _followed(state: State, entry: Reservation) -> Reservation:
     numbers = successors(had := choosing.servers_of(state, entry))
     if entry.among is not None:
         entry = replace(entry, among=words.ranges(successors(numbers_in(entry.among))))
-    if entry.by_count and not entry.maintenance:  # `mending` replaces its servers
+    is_mended = entry.by_count and not entry.maintenance  # `mending` replaces its servers
+    if is_mended or entry.ends_allocation:
         return on_servers(state, entry, had)
     if entry.pod is not None:
         numbers.update(_in_pod(state, choosing.of_pool(state, entry.pod_pool), entry.pod))

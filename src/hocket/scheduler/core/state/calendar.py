@@ -50,6 +50,8 @@ def hits(
     for each in binding(own_of(request, entries, state.ledger.date_s), entries):
         if request.borrow and not each.maintenance:  # only the reservation's jobs evict it
             continue
+        if each.ends_allocation:
+            continue
         if each.overlaps(state.ledger.date_s, gone_s) and has_any(state, each, servers):
             yield each
 

@@ -475,4 +475,5 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             flow_factor=spec.flow_factor,
             needs_runtime=spec.needs_runtime,
             borrow=spec.borrow,
+            needs_its_limit=time_left_s is not None and not spec.may_run_again,
         )
