@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from hocket.model.spec import JobSpec
-from tests.known_bugs import known_bug, the_bug
+from hocket.scheduler.core.state import commands, elements
 from tests.scheduler.core.real_agents import Site
 
 ONE = JobSpec(("train",), 8)
@@ -30,9 +30,18 @@ def test_an_element_keeps_its_success_on_a_server_that_reports_late():
     assert ends_on_a_late_server(is_fenced=False) == ("succeeded", "succeeded")
 
 
-@known_bug("a fence cancels the elements that no server has told of, and they get no record")
 def test_an_element_keeps_its_success_on_a_fenced_server():
-    plain, element = ends_on_a_late_server(is_fenced=True)
-    assert plain == "succeeded"
-    with the_bug():
-        assert element == "succeeded"
+    assert ends_on_a_late_server(is_fenced=True) == ("succeeded", "succeeded")
+
+
+def test_an_element_that_nobody_tells_of_is_held_until_the_fenced_server_is_removed():
+    site = Site()
+    backup = site.back_up()
+    array = site.start(replace(ONE, array="0-1"))
+    site.launch(f"{array}_0", 0)
+    site.end(f"{array}_0")
+    site.restore(backup, away=[1])
+    site.fence(1)
+    assert elements.shown(site.state, f"{array}_1").state == "held"
+    site.do(commands.RemoveServer(1))
+    assert site.state_of(array) == "cancelled"

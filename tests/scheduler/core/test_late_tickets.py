@@ -9,11 +9,11 @@ from hocket.model.api import NewServer
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.core.recovery import releases
 from hocket.scheduler.core.recovery.reports import with_tickets_opened
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.sealing import Keys
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.real_agents import Site
 from tests.scheduler.core.storing import store
 from tests.scheduler.core.test_overruled_ends import begin, run_again
@@ -170,14 +170,32 @@ def test_a_successor_is_asked_too_if_the_machine_that_it_replaced_reports_first(
     assert site.state_of(job) == "succeeded" and site.state.servers[0].usable
 
 
-@known_bug("a fence fails the jobs that ran in the backup, and their true ends come too late")
-def test_a_job_that_ran_in_the_backup_gets_its_end_from_a_fenced_server(site):
+@pytest.mark.parametrize("end", [Exit("exited", 0), CRASH])
+@pytest.mark.parametrize("servers", [(0,), (0, 1)])
+def test_a_job_that_ran_in_the_backup_gets_its_end_from_a_fenced_server(site, end, servers):
+    job, backup = begin(site, replace(ONE, accelerators=8 * len(servers)), "running", *servers)
+    site.wait(100)
+    site.end(job, end)
+    before = seen(site, job)
+    restore_and_fence(site, backup, *servers)
+    assert site.state_of(job) == "held" and "fenced server0" in site.state.jobs[job].reason
+    with pytest.raises(commands.Refused, match="has yet to tell"):
+        releases.release(site.state, commands.Release(job, "admin"))
+    for number in servers:
+        site.hear(number)
+    assert seen(site, job) == before
+
+
+@pytest.mark.parametrize("fate", ["removed", "emptied"])
+def test_it_fails_once_that_server_can_tell_no_more(site, fate):
     job, backup = begin(site, ONE, "running", 0)
-    site.end(job)
     restore_and_fence(site, backup, 0)
-    site.hear(0)
-    with the_bug():
-        assert site.state_of(job) == "succeeded"
+    if fate == "removed":
+        site.do(commands.RemoveServer(0))
+    else:
+        site.boot(0)
+        site.hear(0)
+    assert site.state_of(job) == "failed"
 
 
 def test_a_gang_is_held_as_unknown_while_one_of_its_fenced_servers_stays_away(site):

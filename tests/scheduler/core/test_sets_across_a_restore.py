@@ -132,3 +132,21 @@ def test_a_held_part_that_had_crashed_fails_with_its_set_for_its_own_reason():
     site.end("2", LIMIT)
     site.hear(1, 2, 3)
     assert states(site) == ["failed"] * 2 and "code 3" in site.state.jobs["1"].reason
+
+
+@pytest.mark.parametrize("moment", ["absent", "waiting", "running"])
+@pytest.mark.parametrize(
+    ("kind", "ends"), [("hetjob", [("1", OK)]), ("together", [("2", OK), ("1", CRASH)])]
+)
+def test_a_part_keeps_its_success_and_its_charge_on_a_fenced_server(kind, ends, moment):
+    site, backups = started_set(kind)
+    for job, end in ends:
+        site.end(job, end)
+        site.settle()
+    before = states(site), site.charged_s()
+    assert before[0][1] == "succeeded"
+    site.reboot(1)
+    site.restore(backups[moment], away=[1])
+    site.fence(1)
+    site.hear(1)
+    assert ([site.state_of(job) for job in "12"], site.charged_s()) == before

@@ -26,6 +26,7 @@ def is_end_unknown(state: State, job: Job) -> bool:
     """Whether a failure in the forgotten time may have had it run again.
 
     One that no log heard may have been taken for a loss, which costs no restart.
+    Nor does a hang behind a lossy link, of which only that log knew.
     An exit that is lost may also hide a requeue, or a start that failed.
     """
     if not job.restored:
@@ -38,8 +39,14 @@ def is_end_unknown(state: State, job: Job) -> bool:
     may_be_excused = job.may_run_again and job.recovered.is_unconfirmed
     if may_be_excused and any(it.cause != "time_limit" and not it.is_success for it in forgotten):
         return True
+    if forgotten and job.may_run_again and job.stop_cause == "hang" and _spans_racks(job):
+        return True
     may_hide_a_run = job.may_requeue or not job.latest.all_started
     return may_hide_a_run and any(it.cause == "lost" for it in forgotten)
+
+
+def _spans_racks(job: Job) -> bool:
+    return len({peer.rack for peer in job.latest.peers}) > 1
 
 
 def with_what_was_told(state: State, job: Job) -> Job:
@@ -66,11 +73,29 @@ def with_what_was_told(state: State, job: Job) -> Job:
     return job.with_recovered(told=told, found=found and replace(found, sightings=told | late))
 
 
+def fenced_witness(state: State, job: Job) -> int | None:
+    """A fenced server that may yet tell that the attempt which its fence ended had succeeded."""
+    if (told := job.recovered.told) is None or not have_ended_well(told.values()):
+        return None
+    untold = (n for n in job.placement.servers if n not in told)
+    return next((n for n in untold if state.servers[n].gap), None)
+
+
+def have_ended_well(sightings: Iterable[Sighting]) -> bool:
+    ends = (each.task.exit for each in sightings)
+    return all(end and end.is_success and not end.cut_short for end in ends)
+
+
+def has_a_fenced_server_to_hear(state: State) -> bool:
+    """Until it returns or is removed, a job that no server has told of may have run there."""
+    return any(state.servers[number].gap for number in state.fenced)
+
+
 def must_wait(state: State, job: Job, ending: Ending) -> bool:
     """Whether the job, whose last task is gone, may have a later attempt in spite of this end."""
     if not job.restored:
         return False
-    if job.recovered.found:
+    if job.recovered.found or (ending == "fail" and fenced_witness(state, job) is not None):
         return True
     rows: Iterable[Row] = job.latest.rows
     if ending == "cancel":
@@ -128,6 +153,9 @@ def why_held(state: State, job: Job) -> str:
     if (found := job.recovered.found) and found.awaits in state.fenced:
         server = state.server_name(found.awaits)
         return f"it has run since the backup, and the fenced {server} has yet to tell how it ended"
+    if job.recovered.ends_as and (number := fenced_witness(state, job)) is not None:
+        server = state.server_name(number)
+        return f"it may have ended since the backup, and the fenced {server} has yet to tell how"
     if is_lost(job):
         return "a restore forgot it, and some server has yet to tell what became of it"
     if job.recovered.released_to is not None:

@@ -87,8 +87,9 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
 def is_for_good(state: State, job: Job) -> bool:
     """Whether a restore holds it, and it has had its one release or can have none."""
     was_released = job.recovered.released_to is not None or doubts.may_have_run_untold(state, job)
+    is_over = bool(job.recovered.ends_as) and doubts.fenced_witness(state, job) is not None
     return "restore" in job.holds and (
-        was_released or doubts.is_lost(job) or job.recovered.shares_its_key
+        is_over or was_released or doubts.is_lost(job) or job.recovered.shares_its_key
     )
 
 

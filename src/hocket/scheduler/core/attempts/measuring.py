@@ -96,6 +96,8 @@ def reported(
     if known and known.has_ended:
         return None
     if seen.ran_s is None:
+        if seen.exit and seen.ended_ago_s and known:
+            return _until_its_dated_end(state, task, known, seen.ended_ago_s + held_s, server)
         if seen.exit:
             return unmeasured_end(state, task, seen.exit, server)
         is_first = seen.starting and not known
@@ -129,6 +131,8 @@ def unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> Times
     is_unbegun = end.cause == "lost" and job.latest.standby
     if end.cause in ("unstarted", "spawn_failed") or is_unbegun:
         return _ended(state, task, 0.0)
+    if end.cause == "lost" and job.restored and not known:  # it may have been on standby
+        return replace(_ended(state, task, 0.0), is_least=True)
     times = known or Times(job.latest.placed_s, job.latest.placed_uptime_s)
     if end.cause == "lost" and server.replica is None:
         ran_s = unheard_run_s(job, times, server)
@@ -136,9 +140,21 @@ def unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> Times
     return replace(_ended(state, task, times.ran_by_s(now_s)), is_least=end.cause == "lost")
 
 
+def _until_its_dated_end(
+    state: State, task: Task, known: Times, ago_s: float, server: Server
+) -> Times:
+    """Release 0.4 recorded only the date of an end, by a clock that may be wrong."""
+    since_s = state.ledger.at_s - known.began_s
+    ran_s = min(max(since_s - ago_s, known.ran_by_s(_heard_s(state, server))), max(0.0, since_s))
+    return _ended(state, task, ran_s, ago_s := max(0.0, since_s - ran_s), ago_s)
+
+
+def _heard_s(state: State, server: Server) -> float:
+    return server.heard_after_s if server.replica is None else heard_after_s(state)
+
+
 def _is_stale(state: State, ran_s: float, known: Times, server: Server) -> bool:
-    heard_s = server.heard_after_s if server.replica is None else heard_after_s(state)
-    return ran_s + LAST_READING_S < known.ran_by_s(heard_s)
+    return ran_s + LAST_READING_S < known.ran_by_s(_heard_s(state, server))
 
 
 def _since_placement_s(state: State, job: Job) -> float:

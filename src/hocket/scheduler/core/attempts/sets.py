@@ -23,7 +23,15 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.attempts import holds, lifecycle, loans, orders, tasks, transitions
+from hocket.scheduler.core.attempts import (
+    doubts,
+    holds,
+    lifecycle,
+    loans,
+    orders,
+    tasks,
+    transitions,
+)
 from hocket.scheduler.core.state import parts, rights
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -144,9 +152,18 @@ def _is_in_doubt(state: State, job: Job) -> bool:
     return job.may_have_run and state.why_it_may_run(job.id) is not None
 
 
+def _may_be_told_late(state: State, job: Job) -> bool:
+    """By a fenced server, as it returns."""
+    if not job.may_have_run:
+        return False
+    if job.latest.held_end_s and not job.recovered.found:
+        return doubts.fenced_witness(state, job) is not None
+    return doubts.has_a_fenced_server_to_hear(state)
+
+
 def _end(state: State, own: list[Job], end: End, reason: str) -> None:
     for job in own:
-        if end != "cancel" and _is_in_doubt(state, job):
+        if end != "cancel" and (_is_in_doubt(state, job) or _may_be_told_late(state, job)):
             continue  # until it is adopted, or known to run nowhere
         if end == "fail" and job.may_have_run and job.latest.held_end_s:
             job = replace(job, reason=job.latest.outcome.reason or reason)

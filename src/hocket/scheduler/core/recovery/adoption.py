@@ -10,6 +10,8 @@ with its job held and its live tasks spared, until
 One that is over also waits for its fenced servers, if only they can say whether it succeeded, or if
 its first ticket came from such a server. An operator may release or cancel it meanwhile.
 
+Likewise a job that no server has told of stays held while a fenced one may yet do so.
+
 Its tasks then start and end by the usual rules, and `Job.restored` keeps it from running again.
 """
 
@@ -38,6 +40,7 @@ from hocket.scheduler.core.attempts import (
 from hocket.scheduler.core.attempts.transitions import judge, move
 from hocket.scheduler.core.recovery import revival
 from hocket.scheduler.core.servers import operations, presence
+from hocket.scheduler.core.state import parts
 from hocket.scheduler.core.state.attempt import StopOrder
 from hocket.scheduler.core.state.commands import PartialRelease
 from hocket.scheduler.core.state.job import Job
@@ -96,23 +99,25 @@ def advance(state: State) -> None:
             _try(state, job.id)
     doubted, changes.doubted = changes.doubted, []
     if not state.awaits_a_server():
-        _end_held(state, state.by_state["held"] if heard else doubted)
+        has_heard_all = not doubts.has_a_fenced_server_to_hear(state)
+        _end_held(state, state.by_state["held"] if heard else doubted, has_heard_all)
         arrays = state.arrays.keys() if heard else state.arrays.keys() & doubted
         for array in map(state.jobs.__getitem__, sorted(arrays)):
-            if array.progress.doubt:
+            if array.progress.doubt and (array.cancelled or has_heard_all):
                 revival.end_unmade(state, array)
 
 
-def _end_held(state: State, job_ids: Iterable[str]) -> None:
+def _end_held(state: State, job_ids: Iterable[str], has_heard_all: bool) -> None:
     """Ends those of these held jobs that had only to be known to run nowhere."""
     for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
         if job.starts_with:  # its set may have ended while it was in doubt
             state.changes.parts[job.id] = None
+        is_all_told = has_heard_all or (job.attempt and not job.may_run_again)
         if job.cancelled:
             if not state.why_it_may_run(job.id):
                 was_ended_so = job.stop_cause == "cancellation"
                 lifecycle.finish(state, job, "cancel", job.latest.held_end_s * was_ended_so)
-        elif job.recovered.found or doubts.lacking_key(job):
+        elif job.recovered.found or doubts.lacking_key(job) or _awaits_a_witness(state, job):
             continue
         elif ending := job.recovered.ends_as:
             job, ended_s = job.with_recovered(ends_as=None), job.latest.held_end_s
@@ -121,8 +126,15 @@ def _end_held(state: State, job_ids: Iterable[str]) -> None:
                 lifecycle.finish(state, job, ending, ended_s)
             else:  # a later attempt, with no ticket
                 state.put_job(job.with_attempt(held_end_s=0.0))
-        elif doubts.is_lost(job) and not state.why_it_may_run(job.id):
+        elif doubts.is_lost(job) and is_all_told and not state.why_it_may_run(job.id):
             revival.end(state, job)
+
+
+def _awaits_a_witness(state: State, job: Job) -> bool:
+    """Not while the rest of its set runs, which needs to know that it is gone."""
+    others = parts.unfinished(state, job) if job.starts_with else []
+    is_needed = any(it.is_placed for it in others)
+    return not is_needed and doubts.fenced_witness(state, job) is not None
 
 
 def catch_up(state: State, job: Job, ticket: Ticket) -> None:
@@ -187,8 +199,7 @@ def _awaited(state: State, job: Job, found: Found, placement: Placement) -> int 
     """
     knows_enough = not job.spec.outlives_servers or placement.servers[0] in found.sightings
     may_go_ahead = _lives(found) and placement.slots and knows_enough
-    ends = (each.task.exit for each in found.sightings.values())
-    has_ended_well = all(end and end.is_success and not end.cut_short for end in ends)
+    has_ended_well = doubts.have_ended_well(found.sightings.values())
     awaits_the_fenced = has_ended_well or (found.is_late and not _lives(found))
     for number in placement.servers:
         if number >= len(state.servers):

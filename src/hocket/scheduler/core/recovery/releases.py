@@ -132,7 +132,8 @@ def _objection(state: State, job: Job, accelerators: int | None) -> str | None:
         return f"job {job.id} is held, because {holds.why_held(state, job)}; see `hocket doctor`"
     if doubts.is_lost(job):
         return f"job {job.id} cannot run again, since a restore forgot its submission; {advice}"
-    if job.recovered.released_to is not None or job.recovered.shares_its_key:
+    is_over = job.recovered.ends_as and doubts.fenced_witness(state, job) is not None
+    if is_over or job.recovered.released_to is not None or job.recovered.shares_its_key:
         return f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
     if doubts.may_have_run_untold(state, job):
         why = "a server has run more released jobs than it can list"
