@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from hocket.model.planning import JobView, Placed
-from tests.known_bugs import known_bug, the_bug
 from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.test_loans import ring
 from tests.planner.views import queued
@@ -23,8 +22,6 @@ def test_an_owner_whose_timing_is_switched_off_runs_free():
     assert not turns_with_timing_off(borrow=False)
 
 
-@known_bug("the lender stores a running borrower's new request, and compares nothing")
 def test_a_borrower_whose_timing_is_switched_off_runs_free():
     turns = turns_with_timing_off(borrow=True)
-    with the_bug():
-        assert not turns
+    assert not turns

@@ -4,14 +4,15 @@ What is left is recorded in the state, so a new leader goes on where the last on
 due, the leader appends entries without a pause.
 """
 
-from hocket.scheduler.core.attempts import departures, loans
+from hocket.scheduler.core.attempts import departures, loans, turns
 from hocket.scheduler.core.calendar import loan_review
 from hocket.scheduler.core.state.state import State, Tally
 
 
 def is_due(state: State) -> bool:
     ledger = state.ledger
-    return bool(ledger.agenda or ledger.loan_review or state.evicting) or departures.are_due(state)
+    is_listed = bool(ledger.agenda or ledger.loan_review or state.evicting)
+    return is_listed or departures.are_due(state) or turns.are_to_end(state)
 
 
 def serves_a_wide_start(state: State) -> bool:
@@ -28,4 +29,5 @@ def work(state: State, is_election: bool) -> None:
     if not is_election:
         loans.go_on_evicting(state)
         departures.book_some(state)
+        turns.end_some(state)
         state.tally = Tally(position)  # the commands have their own

@@ -34,6 +34,7 @@ from hocket.scheduler.core.attempts import (
     stale_plans,
     taps,
     transitions,
+    turns,
     vacating,
 )
 from hocket.scheduler.core.state import calendar, elements, leaving, parts, places, recipes, rights
@@ -249,6 +250,7 @@ def _place(state: State, job: Job, start: Start, untimed: bool) -> None:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = with_latest_kept(state, checkpoints.resume(state, job))
     attempt = new_attempt(state, job, placement, untimed)
+    plan = turns.allowed(state, job, start.plan)
     placed = replace(
         _with_its_latest_counted(job),
         reason="",
@@ -256,11 +258,11 @@ def _place(state: State, job: Job, start: Start, untimed: bool) -> None:
         latest=attempt,
         room=(),
         version=max(job.version + 1, ledger.first_version),
-        plan=start.plan,
+        plan=plan,
         profile=start.profile,
     )
     sentence = f"was placed on {names(state, placement)}"
-    sentence += f", {describe(start.plan)}" if placement.slots else ""
+    sentence += f", {describe(plan)}" if placement.slots else ""
     if spec_range := size_range.has_range(job.spec) and size_range.as_text(job.spec):
         sentence += f"; it has {attempt.accelerators} accelerators, of {spec_range}"
     if ledger.calendar and (hit := calendar.ahead_of(state, placed)):
@@ -341,10 +343,10 @@ def _hand_back(state: State, job: Job, reason: str) -> None:
 
 def _replan(state: State, job: Job, replan: Replan) -> None:
     job = replace(job.with_attempt(untimed=False), profile=replan.profile)
-    if replan.plan == job.plan:
+    if (plan := turns.allowed(state, job, replan.plan)) == job.plan:
         state.put_job(job)
     else:
-        put_plan(state, job, replan.plan)
+        put_plan(state, job, plan)
 
 
 def names(state: State, placement: Placement) -> str:

@@ -21,7 +21,7 @@ from hocket.model.calendar import Reservation
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import AGENT_SILENT_S
 from hocket.model.spec import LONGEST_LIMIT_S, JobSpec
-from hocket.scheduler.core.attempts import doubts, stale_plans, stop_proposals
+from hocket.scheduler.core.attempts import doubts, stale_plans, stop_proposals, turns
 from hocket.scheduler.core.jobs import admission, dependencies, job_control, pacing
 from hocket.scheduler.core.state import calendar, elements, parts, rights
 from hocket.scheduler.core.state.commands import Refused, SwitchTiming, Update
@@ -79,14 +79,20 @@ def _check(state: State, job: Job, change: JobUpdate, by_user: bool) -> None:
 def switch_timing(state: State, command: SwitchTiming) -> Done:
     word = "on" if command.on else "off"
     if command.job is None:
-        state.ledger.timing = command.on
+        was_on, state.ledger.timing = state.ledger.timing, command.on
+        if was_on:
+            turns.end_some(state)
     elif (job := admission.with_a_record(state, command.job)).is_finished:
         raise Refused("conflict", f"job {job.id} has finished")
     elif job.array:
         raise Refused("conflict", f"job {job.id} is an array; name one of its elements")
     else:
-        state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
-    stale_plans.note(state, job=command.job)
+        was_on = job.timing
+        job = state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
+        if not command.on:
+            turns.end(state, job)
+    if was_on != command.on:
+        stale_plans.note(state, job=command.job)
     return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
 
 

@@ -21,7 +21,7 @@ INDEXED_A_STEP = 10  # records, which take about as long as a step of a digest
 FLAT = """server_numbers unmade dropped held_by_restore partly_gone with_lost_peers hung
     asked_to_stop set_aside found_slow unheard silent fenced with_power_orders orphans held_by
     queued_for active_bytes active_bytes_of finished_bytes finished_bytes_of borrowed_by
-    evicting starting_tasks on_loan"""
+    evicting starting_tasks on_loan timed"""
 GROUPED = "by_state by_key finished_of dependents sick_and_busy attached awaiting claims_on"
 
 Indexes = dict[tuple[object, ...], object]  # by name, and then by the part of it

@@ -102,6 +102,7 @@ class State:
         self.partly_gone: set[str] = set()  # jobs that could be partly released
         self.with_lost_peers: set[str] = set()  # jobs
         self.hung: set[str] = set()  # jobs
+        self.timed: set[str] = set()  # placed jobs whose plans have turns
         self.firsts: set[str] = set()  # queued jobs that have been first in their pools
         self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
         self.on_loan: set[str] = set()  # placed jobs that have a `leaves_by_s`
@@ -252,6 +253,7 @@ class State:
             (self.with_lost_peers, attempt.lost_peers),
             (self.firsts, is_first and not job.claim),
             (self.hung, rows.stalled and job.is_hung),
+            (self.timed, job.plan.turns and job.is_placed),
             (self.asked_to_stop, attempt.proposal),
             (self.on_loan, attempt.leaves_by_s and job.is_placed),
         ):
