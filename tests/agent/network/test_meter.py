@@ -151,3 +151,19 @@ def test_taps_speak_for_a_job_only_if_they_see_most_of_its_bytes(
     timeline.run_until(40)
     by_counters = training.result()
     assert (bool(meter.outflows), by_counters) == (tapped_share == 1, tapped_share < 1)
+
+
+@pytest.mark.parametrize("loop_s", [0.4, 1.6, 5.0])
+def test_a_restarted_agent_tells_no_rate_that_is_much_worse_than_the_lost_one(monkeypatch, loop_s):
+    loop = Loop(timeline := Timeline(0))
+    monkeypatch.setattr("hocket.agent.network.meter.time", Mock(monotonic=loop.time))
+    reports = Mock(survey=lambda: {7: 4e6 * (loop.time() // loop_s)}, tapped_bytes=lambda: None)
+    meter, rates = Meter(0, reports, [], Mock(), is_resumed=True), set()
+    meter.gate_loop_s = loop_s
+    measuring = loop.create_task(meter.run())
+    for second in range(1, 600):
+        timeline.run_until(second)
+        rates.update([meter.outflows.sent] if meter.outflows else [])
+    measuring.cancel()
+    timeline.run_until(600)
+    assert rates and all(rate == pytest.approx(4e6 / loop_s, rel=0.04) for rate in rates)

@@ -14,7 +14,7 @@ from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import NoReturn
 
 from hocket.agent.network.counters import Counters, TcpConnection, TcpCounters
-from hocket.agent.network.outflows import LEAST_BYTES, Flow, Window, is_news, outflows, since
+from hocket.agent.network.outflows import LEAST_BYTES, Flow, Key, Window, is_news, outflows, since
 from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.reports import TrafficReports
 from hocket.agent.network.rhythm import Rhythm
@@ -29,6 +29,8 @@ COUNTERS_SAMPLED = 2
 # A shim finds the loop later than the counters do. They may take a layer for it, and the planner
 # would keep that short burst as the fastest ever seen.
 TAP_AWAITED_S, TAP_AWAITED_LOOPS = 60.0, 16
+# A rate over few bursts is far off. That is better than none, but not than an earlier agent's.
+RESUMED_LOOPS, RESUMED_S, LONGEST_RESUMED_S = 32, 60.0, 300.0  # the second, if no loop is known
 
 Counts = Mapping[Hashable, float]
 
@@ -40,8 +42,14 @@ class Meter:
         reports: TrafficReports,
         counters: Sequence[Counters],
         spines: SpineFinder,
+        is_resumed: bool = False,
     ) -> None:
-        """Of several kinds of `counters`, the one that has counted the most is used."""
+        """Of several kinds of `counters`, the one that has counted the most is used.
+
+        The measuring `is_resumed` if an earlier agent may have told of this job's flows.
+        """
+        self.gate_loop_s: float | None = None  # as its gate last showed it
+        self._is_resumed = is_resumed
         self.outflows: Outflows | None = None  # replaced only when it has changed enough to report
         self.wants_rhythm = True  # until the job proves to have a gate
         self.bytes_a_second = 0.0  # of late
@@ -114,17 +122,19 @@ class Meter:
             told, told_rates = {}, {}
         if isinstance(busiest, TcpCounters) and 2 * self._sent_bytes >= sum(told.values()):
             if rates := self._connections.rates(time.monotonic(), counts[busiest]):
-                self._note(await self._by_flow(rates), self._connections.has_doubled)
+                self._note(await self._by_flow(rates), self._connections)
         elif told_rates:
-            self._note(
-                {(to, -1): rate for to, rate in told_rates.items()}, self._reported.has_doubled
-            )
+            self._note({(to, -1): rate for to, rate in told_rates.items()}, self._reported)
         elif self.outflows and self.outflows.destinations and not told:
             self.outflows = Outflows(self._server, (), (), ())  # sockets showed only its start-up
 
-    def _note(self, rates: Mapping[Flow, float], closely: bool) -> None:
+    def _note(self, rates: Mapping[Flow, float], window: Window[Key]) -> None:
+        loop_s = self.gate_loop_s or self._rhythm.loop_s
+        least_s = min(RESUMED_LOOPS * loop_s, LONGEST_RESUMED_S) if loop_s else RESUMED_S
+        if self._is_resumed and time.monotonic() - window.start_s < least_s:
+            return
         seen = outflows(self._server, rates)
-        if self.outflows is None or is_news(seen, self.outflows, closely=closely):
+        if self.outflows is None or is_news(seen, self.outflows, closely=window.has_doubled):
             self.outflows = seen
 
     async def _by_flow(self, rates: Counts) -> dict[Flow, float]:

@@ -36,6 +36,10 @@ class Window(Generic[Key]):
         self._start = self._next_start = now_s, counts
         self._began_s = self._doubles_s = math.inf
 
+    @property
+    def start_s(self) -> float:
+        return self._start[0]
+
     def rates(self, now_s: float, counts: Mapping[Key, float]) -> dict[Key, float]:
         """In bytes a second. Empty if next to nothing was sent."""
         self.has_doubled = now_s >= self._doubles_s

@@ -91,6 +91,7 @@ class NetworkRunner:
         self._watched: dict[TaskId, _Watched] = {}
         self._rules = Rules(namespace, server)
         self._using_rules: set[TaskId] = set()  # or that may be, if an earlier agent started them
+        self._survivors: frozenset[TaskId] = frozenset()  # of an earlier agent
         self._changing_rules = asyncio.Lock()
         self._opening = asyncio.Lock()
         self._switches: Switches | None = None
@@ -109,6 +110,7 @@ class NetworkRunner:
 
         survivors = await self._inner.adopt(hear)
         self._using_rules = {survivor.task for survivor in survivors if not survivor.exit}
+        self._survivors = frozenset(self._using_rules)
         self._group.create_task(self._remove_unused_rules())
         strangers = self._inner.cpu_cgroups
         self._group.create_task(
@@ -137,7 +139,8 @@ class NetworkRunner:
         """The task's loops: from its gate if it has one, and otherwise from its traffic."""
         by_gate, watched = self._inner.measure(name), self._watched.get(name)
         if watched and (meter := watched.meter):
-            meter.wants_rhythm &= by_gate is None
+            if by_gate:
+                meter.wants_rhythm, meter.gate_loop_s = False, by_gate.report.loop_ms / 1000
             if seen := meter.report():
                 return Measurement(name.job, name.attempt, watched.launch.version, *seen)
             if by_gate and (loop_bytes := meter.reports.loop_bytes()):
@@ -264,7 +267,8 @@ class NetworkRunner:
         reports = TrafficReports(launch, partial(self._inner.gate_file, name))
         with ExitStack() as sockets:
             counters = await self._open_counters(launch, peers, sockets) if peers else []
-            meter = Meter(launch.peers[launch.node_rank].server, reports, counters, spines)
+            server = launch.peers[launch.node_rank].server
+            meter = Meter(server, reports, counters, spines, is_resumed=name in self._survivors)
             self._watched[name].meter, self._watched[name].peers = meter, peers
             async with asyncio.TaskGroup() as group:
                 if switches and is_checker(launch):
