@@ -15,6 +15,7 @@ MOST_DETOURS = 256  # cables, for one attempt
 MOST_SIGHTINGS = 8  # in one check
 CHECK_S = 10.0  # how long a check probes
 OTHER_TRAFFIC_HOLDS_S = 60.0  # for which a report of it counts
+OTHER_TRAFFIC_RENEWED_S = OTHER_TRAFFIC_HOLDS_S / 2
 LEAST_LOST = 0.1  # of the time, for a cable to count as dropping packets
 
 Share = Annotated[float, Meta(ge=0, le=1)]

@@ -1,7 +1,7 @@
 """Collectors that have only just started do not know that there is no other traffic."""
 
 from hocket.model.messages import OtherTraffic
-from tests.known_bugs import known_bug, the_bug
+from hocket.scheduler.telemetry.other_traffic import ALL_HEARD_S
 from tests.scheduler.telemetry.test_links import GBPS, Site, no_event_loop  # noqa: F401
 
 
@@ -24,8 +24,28 @@ def test_an_upload_marks_no_link():
     assert not found_beside_an_upload(are_restarted=False)
 
 
-@known_bug("its report is lost with its collectors, and no report is taken for no traffic")
 def test_an_upload_marks_no_link_though_its_collectors_have_restarted():
     found = found_beside_an_upload(are_restarted=True)
-    with the_bug():
-        assert not found
+    assert not found
+
+
+def test_a_slow_link_is_found_once_every_agent_has_had_time_to_report():
+    site = Site(relays=3)
+    job = site.pair(0)
+    for holder in list(site.collectors)[1:]:
+        site.restart(holder)
+    site.pass_time(ALL_HEARD_S + 1)
+    site.loop(job, 4000)
+    site.check(0.9)
+    assert site.found
+
+
+def test_nor_is_a_link_marked_while_one_keeper_is_new_and_the_other_is_gone():
+    site = Site(relays=3)
+    job, (_, new, gone, _) = site.pair(0), site.collectors
+    site.restart(new)
+    site.cut_off.add(gone)
+    site.pass_time(5)
+    site.loop(job, 4000)
+    site.check(0.9)
+    assert not site.found

@@ -20,12 +20,11 @@ from hocket.agent.network import netlink
 from hocket.agent.network.counters import PortCounters, TcpCounters, interface_bytes
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.rdma import RDMA_DEVICES, RECEIVED, SENT
-from hocket.model.detours import CHECK_S, OTHER_TRAFFIC_HOLDS_S
+from hocket.model.detours import CHECK_S, OTHER_TRAFFIC_RENEWED_S
 from hocket.model.messages import OtherTraffic
 
 SAMPLE_S = 4.0
 SAMPLES_KEPT = round(2 * CHECK_S / SAMPLE_S)  # a link is judged by two checks
-RENEWED_S = OTHER_TRAFFIC_HOLDS_S / 2
 LEAST_GBPS = 0.001
 HEADROOM = 1.25  # so that a rate that wavers is not told again
 HEADERS, ACKNOWLEDGEMENTS = 0.07, 0.03  # for each byte of TCP's data
@@ -113,7 +112,7 @@ class OtherTrafficMeter:
         self._rates.append((sent_gbps, received_gbps))
         sent, received = (it * (it >= LEAST_GBPS) for it in map(max, *self._rates, (0.0, 0.0)))
         has_risen = sent > self._told.sent_gbps or received > self._told.received_gbps
-        if has_risen or ((sent or received) and now_s - self._told_s >= RENEWED_S):
+        if has_risen or ((sent or received) and now_s - self._told_s >= OTHER_TRAFFIC_RENEWED_S):
             self.unsent = self._told = OtherTraffic(HEADROOM * sent, HEADROOM * received)
             self._told_s = now_s
 

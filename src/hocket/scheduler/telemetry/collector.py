@@ -21,7 +21,7 @@ from hocket.model.relays import Parcel
 from hocket.scheduler.telemetry import parcels
 from hocket.scheduler.telemetry.inlet import Inlet
 from hocket.scheduler.telemetry.mergers import Mergers
-from hocket.scheduler.telemetry.other_traffic import OtherLoads
+from hocket.scheduler.telemetry.other_traffic import ALL_HEARD_S, OtherLoads
 from hocket.scheduler.telemetry.parcels import AttemptId, Member, Merged, Part, Summary, ToCollector
 from hocket.scheduler.telemetry.roster import Roster
 from hocket.scheduler.telemetry.tracks import Track
@@ -106,7 +106,7 @@ class Collector:
                 self._keep_time(item)
                 self._answer(item)
                 self._flush()
-            case parcels.AskTraffic(replica) if self._me:
+            case parcels.AskTraffic(replica) if self._me and self._clock_s >= ALL_HEARD_S:
                 self._reply(replica, self._other.answer(item, self._me.holder, self._clock_s))
             case parcels.Ask(replica, question, job, attempt) if self._me:
                 known = self._tracks.get((job, attempt)) or Track((job, attempt), ())

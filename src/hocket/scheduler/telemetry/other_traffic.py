@@ -2,13 +2,18 @@
 
 Nothing says where it goes, so all of it may cross any link above the server. Two collectors keep
 each server's latest report. A replica asks for those below a link only when that is suspected.
+
+A new collector cannot tell a quiet server from one whose report was lost with its predecessor. So
+it does not answer until every agent has had time to renew its report.
 """
 
 from collections.abc import Iterable
 
-from hocket.model.detours import OTHER_TRAFFIC_HOLDS_S
+from hocket.model.detours import OTHER_TRAFFIC_HOLDS_S, OTHER_TRAFFIC_RENEWED_S
 from hocket.model.messages import OtherTraffic
 from hocket.scheduler.telemetry.parcels import AskTraffic, Beside, Traffic
+
+ALL_HEARD_S = OTHER_TRAFFIC_RENEWED_S + 8.0  # for an agent's next sample and ping
 
 
 class OtherLoads:

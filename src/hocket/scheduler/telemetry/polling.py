@@ -107,9 +107,11 @@ class Collectors:
         return None
 
     def inquire(self, servers: list[int]) -> Inquiry:
-        """Asks for their other traffic. The inquiry before gets no more answers."""
-        asked = [n for n, known in self._polled.items() if known.unanswered < MOST_UNANSWERED]
-        asked = asked or [self._peers.me] * bool(self.proxies)
+        """Asks for their other traffic. The inquiry before gets no more answers.
+
+        A collector that has lately gone counts as missing, since its reports went with it.
+        """
+        asked = list(self._polled) or [self._peers.me] * bool(self.proxies)
         inquiry = self._inquiry = Inquiry(self._inquiry.question + 1, asked)
         for holder in asked:
             self.send(holder, parcels.AskTraffic(self._peers.me, inquiry.question, servers))
