@@ -308,6 +308,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
     yield from (Finding("warning", f"{void}; {report}", "log") for void in view.voids)
     yield from _finished_jobs(view)
     yield from _lacking_keys(view)
+    yield from _uncopied_keys(site, view)
     if view.unheard_server:
         yield Finding(
             "problem" if view.jobs.get("held") else "warning",
@@ -335,6 +336,15 @@ def _lacking_keys(view: ClusterView) -> Iterator[Finding]:
         names = words.listing(view.lacking_ticket_keys)
         what = f"jobs since the backup have not come back, since the replicas lack the key {names}"
         yield Finding("problem", f"{what}; {advice}, and restart it", "key")
+
+
+def _uncopied_keys(site: Site, view: ClusterView) -> Iterator[Finding]:
+    if site.authority_folder.exists():
+        from hocket.scheduler.core.state.sealing import Keys
+
+        if lacking := sorted(set(view.keys) - set(Keys(site.read_keys()).names)):
+            what = f"the replicas have the key {words.listing(lacking)}, which this folder lacks"
+            yield Finding("problem", f"{what}; copy their credentials/*.key here", "key")
 
 
 def _finished_jobs(view: ClusterView) -> Iterator[Finding]:

@@ -2,6 +2,7 @@
 
 import re
 import socket
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -24,6 +25,7 @@ from hocket.site.stays import note_stays
 from hocket.site.unissued import read_unissued, write_unissued
 
 FIRST_ISSUE_WAIT_S = 3.0  # for a scheduler, which a new site does not have yet
+KEYS_WAIT_S = 10.0  # credentials must also be issued while the store is down
 NEXT_STEPS = """\
 Made {folder}, with credentials for {servers} servers and for operator {operator}.
 Keep it safe: it can issue any credentials. Next (docs/deploying.md has each step):
@@ -112,6 +114,7 @@ def issue(
     if role == "server":
         names = _present_numbers(found, names, or_by_the_file=True)
     identities = _identities(found, role, names)
+    new_names = _harmless_names(found) if role == "replica" and out else {}
     authority.issue(found, identities, days)
     if role == "server":
         issued, left = {identity.number for identity in identities}, read_unissued(found).items()
@@ -120,9 +123,29 @@ def issue(
         note_stays(found, [identity.number for identity in identities])
     for identity in identities:
         if out:
-            click.echo(export_site(found, identity, out / str(identity)).folder)
+            click.echo(export_site(found, identity, out / str(identity), new_names).folder)
         else:
             click.echo(found.credentials_file(identity))
+
+
+def _harmless_names(site: Site) -> dict[Path, str]:
+    """For this folder's keys, so that no copy of them overwrites one that only replicas have."""
+    from hocket.scheduler.core.state.sealing import Keys
+
+    in_use: list[str] = []
+    if any(map(_is_listening, site.replicas)):
+        with suppress(HocketError), Client.for_site(site.folder, within_s=KEYS_WAIT_S) as client:
+            in_use = client.cluster().keys
+    names = {file: Keys([file.read_bytes()]).names[0] for file in site.key_files}
+    if not (lacking := [name for name in in_use if name not in names.values()]):
+        return {}
+    note(
+        f"The replicas have the key {words.listing(lacking)}, which {site.credentials_folder} "
+        "lacks. Copy their credentials/*.key there, and to any new replica."
+    )
+    if in_use[0] not in lacking:
+        del names[site.token_key_file]
+    return {file: f"former-{name}.key" for file, name in names.items() if name not in file.name}
 
 
 def revoke(

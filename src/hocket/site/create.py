@@ -6,7 +6,7 @@ import random
 import secrets
 import shutil
 import socket
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -86,7 +86,9 @@ def _refuse_to_overwrite(site: Site, cluster: Cluster) -> None:
             raise BadFile(f"{path}: a new site would overwrite this; move it, or use --site")
 
 
-def export_site(site: Site, identity: Identity, folder: Path) -> Site:
+def export_site(
+    site: Site, identity: Identity, folder: Path, new_names: Mapping[Path, str] = {}
+) -> Site:
     """A site folder with all that one machine or person needs, and no other secret."""
     public, secret = [site.site_file, site.ca_file], [site.credentials_file(identity)]
     if identity.role in ("user", "operator"):
@@ -99,7 +101,10 @@ def export_site(site: Site, identity: Identity, folder: Path) -> Site:
         secret += [*site.key_files, site.store_credentials_file(identity.number)]
         secret += filter(Path.exists, [site.fencing_file])
     for file in secret:
-        write_secret(folder / file.relative_to(site.folder), file.read_bytes())
+        copy = folder / file.relative_to(site.folder)
+        write_secret(copy.with_name(new_names.get(file, file.name)), file.read_bytes())
+        if file in new_names:  # an earlier export's
+            copy.unlink(missing_ok=True)
     for file in public:
         shutil.copyfile(file, folder / file.name)
     return load_site(folder)

@@ -64,6 +64,7 @@ def cluster(
         max_delay_s=ledger.cluster.max_delay_s,
         restored_s=ledger.restored_s,
         unheard_server=replica.state.unheard_server() or "",
+        keys=list(ledger.keys or replica.keys.names),
         lacking_keys=sorted(state.logins.keys.keys() - (ledger.keys or replica.keys.names)),
         lacking_ticket_keys=sorted(set(ledger.recovery.ticket_keys) - set(ledger.keys)),
         lent_accelerators=state.borrowed_by.total(),
