@@ -123,6 +123,7 @@ def dead_leaf(scene: Scene) -> None:
     expect("it to loop", lambda: all(has_looped(scene.rig.records, start) for start in starts))
     with faults.window("no power-offs"):
         faults.hold(lambda _: True, rack)
+        scene.wait(overdue_s(scene))
         for start in starts:
             if start.server not in rack:
                 faults.signal_job(start, signal.SIGSTOP)
