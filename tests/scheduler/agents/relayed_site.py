@@ -176,10 +176,14 @@ class Site:
     async def settle(self, step_s=0.01):
         idle_turns = 0
         while idle_turns < IDLE_TURNS:
-            self.now_s += step_s
-            with self.meter("turns"):
-                await asyncio.sleep(0)
-            idle_turns = 0 if self._carry() + self._commit() else idle_turns + 1
+            idle_turns = 0 if await self.take_a_turn(step_s) else idle_turns + 1
+
+    async def take_a_turn(self, step_s=0.01):
+        """Returns whether anything was sent or committed."""
+        self.now_s += step_s
+        with self.meter("turns"):
+            await asyncio.sleep(0)
+        return self._carry() + self._commit()
 
     def _carry(self):
         busy = len(self.later)

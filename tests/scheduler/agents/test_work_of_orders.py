@@ -10,10 +10,10 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents import reporter
-from hocket.scheduler.agents.fan_out import WORK_A_TURN
+from hocket.scheduler.agents.fan_out import SERVERS_A_TURN, WORK_A_TURN
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.timeouts import RELIST_EVERY_S, RUSH_SAT_OUT_S
+from hocket.scheduler.timeouts import RUSH_SAT_OUT_S
 from tests.scheduler.agents.relayed_site import WHOLE, Site
 from tests.scheduler.growth.work import work_of
 
@@ -74,34 +74,58 @@ async def test_parts_on_standby_are_not_told_as_each_of_the_others_gets_its_plac
     assert site.hosts[1].heard - before == 3, "stand by, begin, and all have begun"
 
 
-@in_a_loop
-async def test_a_small_set_hears_of_a_parts_end_with_no_pause():
-    site, jobs = await running_set(16)
-    site.do(commands.Cancel(jobs[0], "alice"))
-    await site.settle()
-    for host in site.hosts[:WIDTH]:
-        host.let_go()
-    began_s = site.now_s
-    await site.settle(step_s=0.001)
-    assert site.now_s - began_s < RELIST_EVERY_S
-    for host in site.hosts[WIDTH:]:
-        assert [part.index for part in host.agent.launches[0].parts] == [*range(1, 16)]
+def lists_of(hosts):
+    return {tuple(part.index for part in host.agent.launches[0].parts) for host in hosts}
+
+
+@pytest.mark.parametrize("count", [16, 64])
+@pytest.mark.parametrize("in_a_rush", [False, True])
+def test_a_set_hears_of_a_parts_end_with_no_pause(count, in_a_rush):
+    async def story():
+        site, jobs = await running_set(count)
+        site.rush.is_on = in_a_rush
+        site.do(commands.Cancel(jobs[0], "alice"))
+        await site.settle()
+        for host in site.hosts[:WIDTH]:
+            host.let_go()
+        began_s = site.now_s
+        await site.settle(step_s=0.001)
+        assert site.now_s - began_s < 0.1
+        assert lists_of(site.hosts[WIDTH:]) == {tuple(range(1, count))}
+
+    asyncio.run(story())
 
 
 @in_a_loop
-async def test_a_large_set_hears_of_many_parts_ends_in_one_slow_pass():
-    site, jobs = await running_set(64)
-    site.do(*(commands.Cancel(job, "alice") for job in jobs[:10]))
+async def test_parts_that_end_faster_than_their_set_can_be_told_share_its_passes():
+    site, jobs = await running_set(128)
+    site.do(*(commands.Cancel(job, "alice") for job in jobs[:20]))
     await site.settle()
     before = orders_heard(site)
+    for first in range(0, 20 * WIDTH, WIDTH):
+        for host in site.hosts[first : first + WIDTH]:
+            host.let_go()
+        await site.take_a_turn()
+    await site.settle()
+    assert lists_of(site.hosts[20 * WIDTH :]) == {tuple(range(20, 128))}
+    assert orders_heard(site) - before < 20 * (SERVERS_A_TURN + WORK_A_TURN) + len(site.hosts)
+
+
+@in_a_loop
+async def test_a_large_set_that_ends_in_a_rush_hears_of_many_parts_ends_in_one_pass():
+    site, jobs = await running_set(64)
+    site.do(*(commands.Cancel(job, "alice") for job in jobs))
+    await site.settle()
+    site.rush.is_on, before = True, orders_heard(site)
     for first in range(0, 10 * WIDTH, WIDTH):
         for host in site.hosts[first : first + WIDTH]:
             host.let_go()
         await site.settle(step_s=0.001)
-    await site.settle(step_s=1.0)
+    site.rush.is_on = False
+    site.sessions.sweep()
+    await site.settle()
     assert orders_heard(site) - before < 2 * len(site.hosts)
-    for host in site.hosts[10 * WIDTH :]:
-        assert [part.index for part in host.agent.launches[0].parts] == [*range(10, 64)]
+    assert lists_of(site.hosts[10 * WIDTH :]) == {tuple(range(10, 64))}
 
 
 @in_a_loop

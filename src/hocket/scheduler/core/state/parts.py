@@ -5,7 +5,7 @@ import math
 from hocket.model.messages import PlacedPart
 from hocket.model.parts import MOST_PARTS
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.state import Changes, State
 
 LATEST_SCRIPT_S = 60.0  # after a part with the same limit; any later, and one limit was changed
 
@@ -72,13 +72,19 @@ def has_a_script(job: Job) -> bool:
 def note_move(state: State, job: Job) -> None:
     """A part has got a place, or left it.
 
-    Each launch that may have begun says where the others are. Only a script acts on that at once.
+    Each launch that may have begun says where the others are. Those jobs are listed, and not their
+    servers, so that the many readers of an entry's changes have no work for each of those.
     """
     for other in of(state, job):
         if other.is_placed and not other.latest.standby:
             state.changes.relisted.add(other.id)
             if has_a_script(other):
                 state.changes.servers.add(other.placement.servers[0])
+
+
+def relisted(state: State, changes: Changes) -> list[Job]:
+    """The parts whose servers are to be told, for that reason."""
+    return [job for name in changes.relisted if (job := state.jobs.get(name)) and job.is_placed]
 
 
 def for_a_script(state: State, job: Job, node_rank: int) -> tuple[PlacedPart, ...]:
