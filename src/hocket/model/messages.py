@@ -499,7 +499,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     consumed: Annotated[tuple[tuple[Name, Natural, Consumed], ...], Meta(max_length=MAX_TASKS)] = ()
     check: CheckState | None = None  # if that is its `problem`
     age_s: Duration = 0.0  # for so long a relay and a replica have held it; see `held_for`
-    refused: tuple[Name, Natural] | None = None  # the attempt whose failed prolog is its `problem`
+    refused: tuple[Name, Natural] | None = None  # the attempt whose failed hook is its `problem`
 
     def held_for(self, seconds: float) -> "Status":
         """Its tasks' times are as of when the agent sent it, so whoever keeps it says how long."""

@@ -147,6 +147,25 @@ def test_a_prolog_s_output_reaches_no_other_job(site):
     assert "merger" not in str(site.state.jobs[his])
 
 
+def test_one_attempt_that_fails_on_one_server_after_another_counts_once(site):
+    def rounds():
+        return site.state.ledger.accounts["alice"].prologs.rounds
+
+    job = site.start(PAIR, 0, 1)
+    site.wait(1)
+    site.end_hooks(0, failure="no IMEX")
+    site.wait(1)
+    site.launch(job, 1, 2)
+    site.wait(1)
+    site.end_hooks(1, failure="no IMEX")
+    assert rounds() == 1
+    site.wait(1)
+    site.launch(job, 2, 3)
+    site.end_hooks(2, failure="no IMEX")  # that of the second attempt, which counts though late
+    assert rounds() == 2
+    assert site.state.jobs[job].state == "queued"
+
+
 def test_attempts_that_fail_together_count_as_one_round(site):
     jobs = [site.start(PAIR, 0, 1), site.start(ONE, 2)]
     site.wait(1)

@@ -5,7 +5,9 @@ that has passed. So its job is still on standby, and can be withdrawn. Every pro
 one epilog, whether or not the task began.
 
 A task's exit is reported without waiting for the epilog, which therefore changes no outcome. The
-next launch waits here instead: no prolog begins while an epilog runs or is due.
+next launch waits here instead: no prolog begins while an epilog runs. They take turns in the order
+in which they came, so a launch waits only for the epilogs that were due then, and later ones wait
+for it. Otherwise a chain of overlapping epilogs would keep it waiting without end.
 
 A failure is the server's problem until a `Desired` repeats it. By then the log has drained the
 server, and has withdrawn the launches that were waiting: see `scheduler.core.servers.failed_hooks`.
@@ -24,11 +26,13 @@ Stage = Hook | Literal["passed", "refused", "done"]  # a hook runs, or what has 
 
 class Hooks:
     def __init__(self, enabled: bool) -> None:
-        self.is_clearing = False  # an epilog runs or is due
         self.may_drain = True
         self._enabled = enabled
         self._stages: dict[TaskId, Stage] = {}
         self._failures: dict[TaskId, str] = {}  # that the log has yet to note, the oldest first
+        self._clearing: set[TaskId] = set()  # whose epilogs run or are due
+        self._waiting: dict[TaskId, set[TaskId]] = {}  # launches, each with those ahead of it
+        self._waited: dict[TaskId, set[TaskId]] = {}  # the same, before `look_afresh`
 
     def adopt(self, latest: Mapping[TaskId, Hook]) -> None:
         """The hooks that an earlier agent began last. A `HookEnded` is to follow for each."""
@@ -52,16 +56,26 @@ class Hooks:
 
     @property
     def refused(self) -> tuple[str, int] | None:
-        """The job and attempt whose prolog is the `problem`, if it is one."""
+        """The job and attempt whose hook is the `problem`."""
         name = next(iter(self._failures), None)
-        return (name.job, name.attempt) if name and self._stages[name] == "refused" else None
+        return (name.job, name.attempt) if name else None
 
     def has_passed(self, name: TaskId) -> bool:
         return not self._enabled or self._stages.get(name) == "passed"
 
+    def look_afresh(self) -> None:
+        """A launch keeps its place only if it now asks for its turn again."""
+        self._waited, self._waiting = self._waiting, {}
+
+    def has_its_turn(self, name: TaskId) -> bool:
+        ahead = self._waited.get(name, self._clearing) & self._clearing
+        if must_wait := bool(ahead or self._failures):
+            self._waiting[name] = ahead
+        return not must_wait
+
     def prepare(self, name: TaskId, launch: Launch) -> Iterator[BeginHooks]:
         """For a launch whose slots are free."""
-        if self._enabled and not self.is_clearing and name not in self._stages:
+        if self._enabled and name not in self._stages and self.has_its_turn(name):
             self._stages[name] = "prolog"
             yield BeginHooks(launch)
 
@@ -76,12 +90,15 @@ class Hooks:
             if stage == "done":
                 del self._stages[name]
                 yield ForgetHooks(name)
+            elif any(name not in ahead for ahead in self._waiting.values()):
+                continue
             elif stage == "refused" or (
                 stage == "passed" and is_over(name) and not is_awaited(name)
             ):
                 self._stages[name] = "epilog"
                 yield RunEpilog(name)
-        self.is_clearing = any(
-            stage not in ("prolog", "passed") or is_over(name)
+        self._clearing = {
+            name
             for name, stage in self._stages.items()
-        )
+            if stage not in ("prolog", "passed") or is_over(name)
+        }

@@ -434,7 +434,9 @@ class AgentState:
             return name not in launches or launches[name].stop
 
         yield from self.hooks.clear_up(desired.noted_hook, is_over, self._health.holds_back)
+        self.hooks.look_afresh()
         yield from self._start_what_may(desired, launches)
+        yield from self.hooks.clear_up(desired.noted_hook, is_over, self._health.holds_back)
 
     def _start_what_may(
         self, desired: Desired, launches: dict[TaskId, Launch]
@@ -455,11 +457,11 @@ class AgentState:
             elif not self.hooks.has_passed(name):
                 yield from self.hooks.prepare(name, launch) if self._has_room(launch) else ()
             elif self._has_room(launch):
-                if _is_alone(launch) and self.hooks.is_clearing:  # no peer waits for it
-                    continue
                 if not self._is_admitted(launch):
                     ramp_up.admit(name)
                 if launch.standby or not self._is_admitted(launch):
+                    continue
+                if _is_alone(launch) and not self.hooks.has_its_turn(name):  # no peer waits for it
                     continue
                 ramp_up.note_start(name)
                 self._tasks[name] = _Task(

@@ -7,11 +7,14 @@ A prolog may also fail for something in the job, and would then drain every serv
 its like are placed on. So a failure counts against the job's user until that job starts somewhere.
 The user is barred after a few rounds of failures, or when they would drain too much of the site.
 From then on they drain nothing. That harms no other job, since each has a prolog of its own.
+
+Nothing ever shows that a failed epilog was the server's fault, and a busy user meets many that are.
+So rounds of those do not count, but only the servers that are still drained for them.
 """
 
 from msgspec.structs import replace
 
-from hocket.model.hooks import without_output
+from hocket.model.hooks import is_of_an_epilog, without_output
 from hocket.model.messages import Status
 from hocket.scheduler.core.attempts import tasks
 from hocket.scheduler.core.state import rights
@@ -26,13 +29,20 @@ FORGOTTEN_AFTER_S = 86_400.0  # or those of cancelled jobs would add up for ever
 def take_out(state: State, number: int, status: Status) -> None:
     name, (refused_job, attempt) = state.server_name(number), status.refused or ("", 0)
     refused = state.jobs.get(refused_job)
-    if state.servers[number].drained is None and (not refused or _count(state, refused, attempt)):
+    is_epilog = is_of_an_epilog(status.problem)
+
+    def may_drain() -> bool:
+        if is_epilog and status.refused:
+            return _count_epilog(state, refused.user if refused else "", number)
+        return not refused or _count(state, refused, attempt)
+
+    if state.servers[number].drained is None and may_drain():
         state.put_server(number, replace(state.servers[number], drained=status.problem))
     for task in state.servers[number].tasks:
         job = state.jobs[task.job]
         if job.state != "starting" or state.row_of(task).started:
             continue
-        if task.job == refused_job:
+        if task.job == refused_job and not is_epilog:
             tasks.withdraw(state, job, f"on {name}, {status.problem}")
         elif job.latest.standby:
             tasks.withdraw(state, job, f"on {name}, {without_output(status.problem)}")
@@ -47,13 +57,35 @@ def _count(state: State, job: Job, attempt: int) -> bool:
     if not known or now_s > known.round_s + FORGOTTEN_AFTER_S:
         known = account.prologs = FailedPrologs()
     is_current = job.state == "starting" and job.attempt == attempt
-    if not known.rounds or (is_current and job.latest.placed_uptime_s >= known.round_s):
+    is_later = known.round_job == job.id and attempt > known.round_attempt  # though withdrawn since
+    if not known.rounds or is_later or (is_current and job.latest.placed_uptime_s >= known.round_s):
         known.rounds, known.round_s = known.rounds + 1, now_s
-    most = max(MOST_ROUNDS, int(MOST_DRAINED_SHARE * len(state.servers)))
-    if may_drain := sum(known.drained.values()) < most:
+        known.round_job, known.round_attempt = job.id, attempt
+    if may_drain := sum(known.drained.values()) < _most_drained(state):
         known.drained[job.id] = known.drained.get(job.id, 0) + 1
     else:
         known.rounds = MOST_ROUNDS
     if known.is_barred:
         rights.review(state, [job.user])
     return may_drain
+
+
+def _count_epilog(state: State, user: str, number: int) -> bool:
+    """Likewise. Jobs that have already left for the history count as those of one nameless user."""
+    drains, account = state.ledger.epilog_drains, state.ledger.accounts.get(user)
+    is_barred = account and account.prologs and account.prologs.is_barred
+    own = drains.get(user, ())
+    if len(own) >= _most_drained(state) and not is_barred:
+        own = tuple(n for n in own if is_of_an_epilog(state.servers[n].drained or ""))
+    if len(own) < _most_drained(state):
+        drains[user] = own if number in own else (*own, number)
+        return True
+    state.changes.notes.append(f"{state.server_name(number)} is not drained for a failed epilog.")
+    if account and not is_barred:
+        account.prologs = FailedPrologs(rounds=MOST_ROUNDS, round_s=state.ledger.uptime_s)
+        rights.review(state, [user])
+    return False
+
+
+def _most_drained(state: State) -> int:
+    return max(MOST_ROUNDS, int(MOST_DRAINED_SHARE * len(state.servers)))

@@ -9,6 +9,8 @@ class FailedPrologs(Struct):
     drained: dict[str, int] = {}  # how many servers, by each job that has not started since
     rounds: int = 0  # attempts that were under way together count as one
     round_s: float = 0.0  # the uptime at which the latest round failed
+    round_job: str = ""  # whose attempt failed first in that round
+    round_attempt: int = 0
 
     @property
     def is_barred(self) -> bool:

@@ -101,6 +101,7 @@ class Ledger(Struct):
     # For the next reading, by user, tenant, and first and last hour.
     corrections: dict[tuple[str, str, int, int], Correction] = {}
     announcements: Announcements = field(default_factory=Announcements)
+    epilog_drains: dict[str, tuple[int, ...]] = {}  # servers, by user; see `failed_hooks`
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds

@@ -32,7 +32,7 @@ def in_words(job: Job, bar: Hold) -> str:
     if bar == "tenant":
         return f"{job.user} may no longer use the tenant {job.spec.tenant}"
     if bar == "prolog":
-        return f"prologs keep failing for {job.user}'s jobs"
+        return f"prologs or epilogs keep failing for {job.user}'s jobs"
     return "the credentials that submitted it were revoked"
 
 
