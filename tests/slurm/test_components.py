@@ -152,6 +152,7 @@ def test_steps_are_numbered_by_the_job_wherever_they_start(client: Client) -> No
         ("srun --het-group=1 true", "heterogeneous"),
         ("salloc -G1 : -G1 true", "heterogeneous"),
         ("salloc -G1 --no-kill true", "--no-kill"),
+        ("sbatch -G1 --after-save=: : -G1 --wrap true", "cannot have --after-save"),
     ],
 )
 def test_what_cannot_be_honoured_is_refused_by_name(line: str, named: str) -> None:

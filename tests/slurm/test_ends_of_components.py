@@ -1,5 +1,6 @@
 """Every end of a batch job comes to the same, whichever component has its trainer."""
 
+import sys
 import time
 from pathlib import Path
 
@@ -18,6 +19,15 @@ SHAPES = {
     "two": ("#SBATCH -N1 --gpus-per-node=8\n#SBATCH hetjob\n#SBATCH -G8", "--het-group=1 -n1"),
 }
 TRAINER = "trap 'touch saved; exit 0' TERM; touch began; sleep 600 & wait"
+SAVES_WITH_ITS_PEER = """
+import os, signal, time
+rank = os.environ["SLURM_PROCID"]
+signal.signal(signal.SIGTERM, lambda *_: print(file=open("warned" + rank, "a"), flush=True))
+open("began" + rank, "w")
+while not (os.path.exists("warned0") and os.path.exists("warned1")):
+    time.sleep(0.1)
+open("saved" + rank, "w")
+"""
 
 
 @pytest.fixture(params=SHAPES)
@@ -85,6 +95,18 @@ def test_it_requeues_itself_whole_at_its_time_limit(client: Client, script: str)
     again = "[ $SLURM_RESTART_COUNT ] && { train 'touch finished'; exit; }"
     job = sbatch(f"{script}{again}\n{trap}\ntrain & wait $!", "--time=0:10")
     assert client.wait(job, DEADLINE_S).state == "succeeded" and Path("finished").exists()
+
+
+@pytest.mark.parametrize("end", ["scontrol requeue $SLURM_JOB_ID; wait", "exit"])
+def test_an_end_that_begins_in_the_script_warns_all_its_tasks_once(
+    client: Client, end: str
+) -> None:
+    Path("task.py").write_text(SAVES_WITH_ITS_PEER)
+    begin = f"[ $SLURM_RESTART_COUNT ] && exit\nsrun --het-group=0,1 {sys.executable} task.py &"
+    began = "until [ -e began0 -a -e began1 ]; do sleep 0.1; done"
+    client.wait(sbatch(f"\n{SHAPES['two'][0]}\n{begin}\n{began}\n{end}"), DEADLINE_S)
+    assert Path("saved0").exists() and Path("saved1").exists()
+    assert Path("warned0").read_text() == Path("warned1").read_text() == "\n"
 
 
 def test_a_follower_waits_for_its_last_task(client: Client, script: str) -> None:

@@ -39,6 +39,10 @@ def check(specs: Sequence[JobSpec]) -> None:
         raise Refused("impossible", "give a set's dependencies and its hold in its first part")
     if fail_apart and any(spec.batch for spec in specs):
         raise Refused("impossible", "a batch script ends with any of its parts; none fails apart")
+    may_save_elsewhere = any(spec.after_save or spec.accelerators for spec in specs[1:])
+    if first.batch and may_save_elsewhere and any(spec.after_save for spec in specs):
+        why = "it cannot keep what later components save; copy that in the script and its trap"
+        raise Refused("impossible", f"this heterogeneous job cannot have --after-save, since {why}")
     _check_alike("one tenant", [spec.tenant for spec in specs])
     _check_alike("a batch script, or none", [spec.batch and spec.batch.requeue for spec in specs])
     if not fail_apart:
