@@ -50,6 +50,7 @@ class Caller:
         self._replicas = self._random.sample(replicas, len(replicas))
         # Asked after each round without an answer. It gives the replicas if they have moved.
         self.moved: Callable[[], list[Endpoint]] = list
+        self.advice = ""  # for when none serves
 
     @property
     def preferred(self) -> Endpoint:
@@ -97,7 +98,7 @@ class Caller:
         raise Unavailable(
             "retry_later" if busy else "unavailable",
             f"no replica could serve this within {within_s:g} s, "
-            f"and it changed nothing ({_tell(problems) or 'the time ran out'})",
+            f"and it changed nothing ({_tell(problems) or 'the time ran out'}){self.advice}",
         )
 
     def close(self) -> None:

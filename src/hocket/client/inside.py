@@ -177,8 +177,8 @@ def _forward(started: _Steps, is_over: threading.Event) -> None:
         if warning and (unwarned := started[warned:]):
             warned += len(unwarned)
             _in_thread(partial(_warn_if_finished, unwarned, warning))
-            for step in (it for it in unwarned if isinstance(it, OwnStep) and it.part):
-                _in_thread(partial(_warn_if_untold, step, warning))
+            for afar in (it for it in unwarned if isinstance(it, OwnStep) and it.part):
+                _in_thread(partial(_warn_if_untold, afar, warning))
         for step in list(started) if received else ():
             for name in received[sent.get(step, 0) :]:
                 _in_thread(partial(step.signal, name))

@@ -247,6 +247,7 @@ def find_site(given: Path | None = None) -> Site:
     if not (folder / "site.toml").exists():
         raise BadFile(
             f"{folder}: no site is here; name one with --site or HOCKET_SITE, "
-            "or make one with `hocket up` or `hocket init`"
+            "or make one with `hocket init`, or a lab with `hocket up`; "
+            "a guest's appears by itself, once its allocation has begun"
         )
     return load_site(folder)

@@ -240,8 +240,8 @@ def _borrows(options: Options, pool: Pool, allocation: Allocation, tell: Tell) -
     if not (qos := options.get("qos", "").lower()):
         return False
     if qos not in names:
-        known = f"only {' or '.join(names)}, which borrows" if names else "no QOS"
-        tell(f"--qos does nothing, since Hocket has {known}.")
+        known = f"only {' or '.join(names)} borrows" if names else "no QOS borrows"
+        tell(f"--qos does nothing, since {known} on this site; see `hocket borrow-qos`.")
     elif not allocation.accelerators:
         tell("--qos does nothing, since a job without a GPU needs no quota.")
     return qos in names and bool(allocation.accelerators)
