@@ -66,9 +66,9 @@ class Authenticator:
         identity, issued_ms, expires_s = claim.split("~")
         return Credential(Identity.parse(identity), int(issued_ms), int(expires_s))
 
-    def secret_for(self, *names: object) -> bytes:
-        """32 bytes that every replica can work out from these names, and nobody else."""
-        return _secret(self._key, ascii(names))
+    def secret_for(self, key: bytes | None, *names: object) -> bytes:
+        """32 bytes from these names and one of the site's keys, or else its present one."""
+        return _secret(key or self._key, ascii(names))
 
     def learn(self, revoked_ms: Mapping[str, int]) -> None:
         """Adds to the known revocations.

@@ -320,6 +320,8 @@ def new_attempt(
         has_interfaces=bool(placement.flows) and len(interfaces) == 1 and all(interfaces),
         detours=detours.of(state, peers) if is_gang and placement.slots else (),
         tap=taps.for_attempt(state, job, placement),
+        key_name=ledger.keys[0] if ledger.keys and (is_gang or job.spec.runs_once) else "",
+        consumed_before=job.totals.consumed,
         advice=save_advice.advise(state, job, len(placement.servers)),
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,

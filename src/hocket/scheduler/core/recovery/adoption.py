@@ -240,6 +240,7 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
         state.ledger.fair_share.add(state.holder_of(job), -guessed_s)
     else:
         job = validator.with_latest_kept(state, job)
+        job = job.with_totals(consumed=ticket.consumed or job.totals.consumed)
     may_be_fenced = any(it.may_be_fenced for it in found.sightings.values())
     job = _as_it_was_placed(state, job, ticket)
     job = job.with_recovered(
@@ -248,6 +249,9 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     job = job.with_recovered(may_be_fenced=may_be_fenced, ends_as=None, told=None)
     attempt = validator.new_attempt(state, job, placement, seats=seats)
     attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)
+    attempt = replace(attempt, consumed_before=ticket.consumed)
+    if ticket.tap:
+        attempt = replace(attempt, tap=None if ticket.tap == "none" else ticket.tap)
     age_s = max(0.0, ledger.at_s - ticket.placed_s)
     attempt = replace(attempt, placed_uptime_s=ledger.uptime_s - age_s)
     job = replace(job, attempt=attempt.number, latest=attempt, plan=Plan())
@@ -308,7 +312,7 @@ def _take_over(state: State, job: Job, number: int, found: Found) -> bool:
         return False
     state.put_server(number, server.without_orphan(job.id))
     held_s = state.ledger.uptime_s - sighting.uptime_s
-    presence.note_task(state, _task(state, job, number), sighting.task, held_s)
+    presence.note_task(state, _task(state, job, number), sighting.task, held_s, sighting.consumed)
     return True
 
 

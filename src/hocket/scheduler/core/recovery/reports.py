@@ -143,7 +143,7 @@ def _take_in(state: State, command: Reported, gap: Gap) -> None:
                 unheard = job.recovered.is_unconfirmed or sighting.task.unconfirmed
                 state.put_job(job.with_recovered(may_be_fenced=True, is_unconfirmed=unheard))
             if seen in status.ended:
-                presence.note_task(state, task, seen, status.age_s)
+                presence.note_task(state, task, seen, status.age_s, sighting.consumed)
 
 
 def _numbers_of(state: State, number: int) -> list[int]:
@@ -185,4 +185,5 @@ def _sighting(state: State, command: Reported, task: TaskStatus) -> Sighting:
     uptime_s = state.ledger.uptime_s - status.age_s
     if has_rebooted and task.exit and task in status.tasks:  # so it is no kept end
         task = replace(task, unconfirmed=True)
-    return Sighting(task, uptime_s, may_be_fenced=has_rebooted or task.unconfirmed)
+    may_be_fenced, consumed = has_rebooted or task.unconfirmed, presence.consumed_by(status, task)
+    return Sighting(task, uptime_s, may_be_fenced=may_be_fenced, consumed=consumed)

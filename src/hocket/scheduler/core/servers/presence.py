@@ -238,10 +238,16 @@ def _revoke_older_credentials(state: State, command: Reported) -> None:
         state.ledger.revoked_ms = known | {name: max(command.issued_ms - 1, known.get(name, -1))}
 
 
-def note_task(state: State, task: Task, seen: TaskStatus, held_s: float = 0.0) -> None:
+def note_task(
+    state: State,
+    task: Task,
+    seen: TaskStatus,
+    held_s: float = 0.0,
+    consumed: Consumed | None = None,
+) -> None:
     """What a server has told of one task, outside its usual reports."""
     measuring.note_report(state, task, seen, held_s, state.servers[state.row_of(task).server])
-    note_progress(state, [(task, seen)])
+    note_progress(state, [(task, seen)], consumed=[consumed] if consumed else [])
 
 
 def note_progress(

@@ -25,6 +25,7 @@ class Keys:
         """The first seals. The others only open what they once sealed."""
         self._ciphers = dict(map(_derived, secrets))
         self.names = tuple(self._ciphers)
+        self.by_name = dict(zip(self.names, dict.fromkeys(secrets), strict=True))
         self._heads = [_MARK + bytes.fromhex(name) for name in self.names]
 
     def seal(self, purpose: Purpose, text: bytes) -> bytes:

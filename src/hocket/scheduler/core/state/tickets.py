@@ -19,6 +19,8 @@ from msgspec.structs import replace
 from hocket.model.kept import Kept
 from hocket.model.messages import TaskStatus
 from hocket.model.spec import JobSpec
+from hocket.model.tap import Tap
+from hocket.model.use import Consumed
 from hocket.scheduler.core.state.attempt import StopCause
 from hocket.scheduler.core.state.sealing import Keys
 from hocket.scheduler.core.state.spent import Booking
@@ -58,6 +60,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     limit_version: int = 1  # of the time limit in its spec
     bookings: tuple[Booking, ...] = ()  # which date the last of `charged_s`
     queued_s: float = 0.0  # when the job had last entered the queue
+    consumed: Consumed | None = None
+    tap: Tap | Literal["none"] | None = None  # of this attempt; release 0.5 did not say
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -77,6 +81,7 @@ class Sighting(Struct, frozen=True, array_like=True, gc=False):
     uptime_s: float  # when that was true
     seat: int = 0
     may_be_fenced: bool = False  # its server, since the backup and before its end was heard
+    consumed: Consumed | None = None  # if it has ended
 
 
 class Found(Struct, frozen=True, gc=False):
