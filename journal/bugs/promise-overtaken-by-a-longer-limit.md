@@ -1,9 +1,12 @@
-# A promise was made just after a longer limit had voided it
+# A promise and a longer limit that crossed
 
-A running job's time limit was extended while a new latest start was on its way to the log. That was shown, and put off a moment later, though nothing had changed since it was made. The simulation found it.
+A running job's time limit was extended while a new latest start was on its way to the log. That was shown, and put off a moment later. The simulation's referee objected, since it had seen no extension after the promise.
 
-The planner had counted on the old limit, and the validator took any standing as it came.
+**The first fix was wrong.** The log left out a new latest start from a planner that had not seen the last extension of any job. But it kept the same round's backfills, which that promise had allowed. The next promise counted those as running, and added the maximum delay again.
+An independent test of the core so got a latest start in 21 hours in place of 12, by extending unrelated short jobs.
 
-The ledger now notes the position of the last extension. A new latest start from a planner that had not seen that is left out, and the job stays first. The planner makes it again in its next round.
+**Fix.** That second copy of the rule is deleted. A promise dates from the planner's decision, and the planner alone puts it off, if an extension that it had not seen makes it late. The referee now goes by what the planner had seen, with the same condition as for any other extension.
 
-`tests/scheduler/core/test_standings.py`: `test_a_promise_that_a_longer_limit_has_overtaken_is_not_made`.
+Dropping the round's starts too would let a stream of extensions stop all starts. Dropping only promises that an extension outlasts would leave the bug for long extensions.
+
+**Test.** `test_a_promise_is_logged_though_an_extension_came_before_it`.

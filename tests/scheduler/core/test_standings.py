@@ -56,14 +56,11 @@ def test_a_new_maximum_delay_takes_no_new_planner(site: Driver) -> None:
     assert (ledger.cluster.max_delay_s, ledger.generation) == (60.0, generation)
 
 
-@pytest.mark.parametrize(("limit_s", "is_kept"), [(7200.0, False), (60.0, True)])
-def test_a_promise_that_a_longer_limit_has_overtaken_is_not_made(site, limit_s, is_kept) -> None:
-    running = site.run(JobSpec(("train",), 8, time_limit_s=3600.0), 0)
+def test_a_promise_is_logged_though_an_extension_came_before_it(site) -> None:
+    """The starts of its round are, and a promise that counted those would add the delay again."""
+    running = site.run(JobSpec(("train",), 8, time_limit_s=600.0), 0)
     standing = Standing(site.submit(JobSpec(("train",), 32)), None, START_S, START_S + 3600)
     generation, seen = site.state.ledger.generation, site.state.ledger.position
-    site.do(commands.Update(running, "alice", JobUpdate(time_limit_s=limit_s), limited=False))
+    site.do(commands.Update(running, "alice", JobUpdate(time_limit_s=900.0), limited=False))
     site.do(commands.Decided(generation, standing, seen))
-    logged = site.state.jobs[standing.job].standing
-    assert logged == (standing if is_kept else Standing(standing.job, None, START_S))
-    site.do(commands.Decided(generation, standing, site.state.ledger.position))
     assert site.state.jobs[standing.job].standing == standing

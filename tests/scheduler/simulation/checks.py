@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hocket.agent.core.events import Audit
 from hocket.model.messages import Launch
 from hocket.model.plan import Plan
-from hocket.model.planning import Start
+from hocket.model.planning import Standing, Start
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import elements, parts, snapshot
 from hocket.scheduler.core.state.commands import Command, Decided, Entry, MoveJobs, Requeue, Result
@@ -189,6 +189,8 @@ class Checks:
         if isinstance(command, Decided) and isinstance(command.decision, Start):
             for start in command.decision, *command.decision.others:
                 self.latest_starts.decided(self.truth, start)
+        if isinstance(command, Decided) and isinstance(command.decision, Standing):
+            self.latest_starts.promised(self.truth, command.decision, command.seen or math.inf)
         self.kept_servers.check(command)
         self._charges.after(self.truth, command)
         self.on_applied(command, next(iter(results.values()), None))

@@ -11,7 +11,7 @@ the faults are over it does not fall behind.
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
@@ -56,19 +56,28 @@ class LatestStarts:
         self._avoided_lately: dict[str, tuple[float, set[int]]] = {}  # until when, and which
         self._promised: dict[str, Standing] = {}
         self._may_be_put_off: set[str] = set()
+        self._extensions: list[tuple[int, Job]] = []  # each at its position
         self._due_s: dict[str, float] = {}  # of each pool's first job, if the site has been calm
 
     def faults_are_over(self) -> None:
         self._calm = True
 
-    def _note_extension(self, state: State, job: Job) -> None:
+    def _note_extension(self, state: State, job: Job, standings: Iterable[Standing]) -> None:
         """That may put off, once, each promise in its pool that it could now outlast."""
         until_s = killed_s(job, job.latest.launched_uptime_s) + LAUNCH_S
-        for name, standing in self._promised.items():
-            is_near = pool_of(state, state.job(name)) == pool_of(state, job)
+        for standing in standings:
+            is_near = pool_of(state, state.job(standing.job)) == pool_of(state, job)
             if is_near and _latest_s(standing) < until_s:
-                self._may_be_put_off.add(name)
-                self._due_s.pop(name, None)
+                self._may_be_put_off.add(standing.job)
+                self._due_s.pop(standing.job, None)
+
+    def promised(self, state: State, standing: Standing, seen: int) -> None:
+        """A new promise was made before any extension that its planner had not yet seen."""
+        if standing.job in self._promised or standing.job not in state.by_state["queued"]:
+            return
+        for position, job in self._extensions:
+            if position > seen:
+                self._note_extension(state, job, [standing])
 
     def written(self, uptime_s: float, true_s: float) -> None:
         """An entry was stamped at some moment since the one before it was written."""
@@ -97,10 +106,12 @@ class LatestStarts:
     def check(self, state: State, demoted: set[str], extended: Sequence[str] = ()) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
         for name in extended:
-            self._note_extension(state, state.job(name))
+            self._note_extension(state, state.job(name), self._promised.values())
+            self._extensions.append((state.ledger.position, state.job(name)))
         for job in map(state.job, state.changes.ended):
             until_s = killed_s(job, job.latest.placed_uptime_s)
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))
+        had_one = set(self._promised)
         before = {name: it for name, it in self._promised.items() if name not in demoted}
         queued = state.by_state["queued"]
         graces_s = (job.spec.grace_s for job in queued.values() if job.spec.borrow)
@@ -114,7 +125,7 @@ class LatestStarts:
         self._promised = {it: one for it, one in self._promised.items() if it not in self._waived}
         before = {name: it for name, it in before.items() if name not in self._waived}
         before = {name: it for name, it in before.items() if name not in self.not_firm}
-        self._may_be_put_off &= before.keys()
+        self._may_be_put_off &= before.keys() | (self._promised.keys() - had_one)
         for name in before.keys() & queued.keys():
             old, new = before[name], self._promised.get(name, Standing(name))
             assert old.first_s == new.first_s, "P14: a job lost its place"

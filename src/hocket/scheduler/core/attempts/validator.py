@@ -86,7 +86,6 @@ def carry_out(state: State, command: Decided) -> None:
         case RoomKept() as room, Job() as job if job.state in _WANTS_ROOM or job.latest.proposal:
             rooms.note_decision(state, job, room)
         case Standing() as standing, Job(state="queued", array=None) as job:
-            standing = _unless_overtaken(state, job, standing, command.seen)
             state.put_job(replace(job, standing=standing), _putting_off(state, job, standing))
 
 
@@ -114,13 +113,6 @@ def settle_claim(state: State, job: Job, is_in_doubt: bool = True) -> None:
         loans.wait_or_give_up(state, job, claim)
     elif claim is not job.claim:
         state.put_job(job.with_claim(claim))
-
-
-def _unless_overtaken(state: State, job: Job, standing: Standing, seen: int | None) -> Standing:
-    """A new promise may count on a time limit that has just grown. The planner makes it again."""
-    is_new = not job.standing or job.standing.latest_start_s is None
-    is_overtaken = seen is not None and seen < state.ledger.extended
-    return replace(standing, latest_start_s=None) if is_new and is_overtaken else standing
 
 
 def _putting_off(state: State, job: Job, standing: Standing) -> str | None:

@@ -211,12 +211,10 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     first = job.as_submitted or job.terms
     size_bytes = job.size_bytes + growth_bytes(state, job, new.name)
     job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
-    is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if job.is_placed:
-        if is_longer:
-            ledger.extended = ledger.position
         _change_running(state, job, old, is_limit_new, event)
         return False
+    is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:
         job = replace(job, queued_uptime_s=ledger.uptime_s)
     if asks_more or new.priority < old.priority:

@@ -76,7 +76,6 @@ class Ledger(Struct):
     heard_after_s: float = 0.0  # `measuring.heard_after_s`, just before that
     roll_due_after: Downtime | None = None  # an outage, until the relays have been asked
     generation: int = 0  # rises whenever the planner must be built anew
-    extended: int = 0  # the position at which a running job was last given a longer time limit
     next_job: int = 1
     first_version: int = 1
     recovery: Recovery = field(default_factory=Recovery)
