@@ -66,6 +66,7 @@ async def _ask_all(call: Call[StepQuery] | Call[SignalJob], verb: StepVerb) -> R
     if body is None:
         return RunningSteps({}, [])
     is_noted = verb == "signal" and job.user != call.caller.name
+    is_noted = is_noted and not await call.done_before()  # by a try whose outcome is not known
     if is_noted:  # first, so that no signal goes unrecorded
         await call.change(Note(f"Job {job.id} of {job.user} is to be signalled."))
     question = AskStep(0, job.id, job.attempt, job.user, job.key, verb, EVERY_STEP, body)
