@@ -16,8 +16,6 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from typing import NoReturn, Protocol
 
-from msgspec.structs import replace
-
 from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.clock import ClockError
 from hocket.agent.connection import Busy, Connection, Door
@@ -380,8 +378,8 @@ class Agent:
     def _with_totals(self, status: Status) -> Status:
         status = self.state.timed(status, boot_s())
         with contained("report what jobs have used"):
-            if self._use and (consumed := self._use.consumed(status.tasks)):
-                return replace(status, consumed=consumed)
+            measured = self._use.consumed(status.tasks) if self._use else ()
+            return self.state.with_totals(status, measured)
         return status
 
     async def _watch_for_stalls(self) -> NoReturn:

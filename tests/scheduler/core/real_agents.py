@@ -24,6 +24,7 @@ class Site(Driver):
     """Agents that are `away` hear and say nothing. A task that is told to stop ends at once."""
 
     runs_hooks = False
+    each_consumes = None  # task
 
     def __init__(self, cluster=FOUR_SERVERS):
         super().__init__(cluster)
@@ -114,7 +115,10 @@ class Site(Driver):
 
     def _exchange(self, number):
         self._handle(number, presence.desired(self.state, number, self.keys))
-        status = fitted(self.agents[number].timed(self.statuses[number], self.date_s))
+        status = (agent := self.agents[number]).timed(self.statuses[number], self.date_s)
+        ended = (it for it in status.tasks if it.exit and self.each_consumes)
+        measured = [(it.job, it.attempt, self.each_consumes) for it in ended]
+        status = fitted(agent.with_totals(status, measured))
         status = FROM_AGENT.decode(AGENT_PROTOCOL.encode(status))
         if presence.is_accepted(self.state, report := commands.Reported(number, 0, status)):
             self.do(with_tickets_opened(report, self.keys))

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from hocket.model.messages import Desired, Exit, Launch, Meeting, NewEpoch, PlacedPart, Pong, Status
 from hocket.model.plan import Turns
+from hocket.model.use import Consumed
 
 Hook = Literal["prolog", "epilog"]
 
@@ -26,6 +27,7 @@ class Lifetime(NamedTuple):
     began_s: float
     ended_s: float | None = None
     ended_unseen: bool = False  # that is only its last sign of life
+    is_only_its_end: bool = False  # its start is not known
 
 
 class Survivor(Struct, frozen=True):
@@ -52,6 +54,7 @@ class KeptEnd(Struct, frozen=True):
     floor: tuple[int, int] = 0, 0  # the epoch and position by which the log had recorded it
     submission: bytes = b""
     unconfirmed: bool = False  # as in `TaskStatus`
+    consumed: Consumed | None = None
 
 
 class EndsRead(Struct, frozen=True):

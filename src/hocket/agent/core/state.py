@@ -71,6 +71,7 @@ from hocket.agent.core.ramp_up import RampUp
 from hocket.model.messages import (
     MAX_OBJECTION_LETTERS,
     MAX_RELEASED,
+    MAX_TASKS,
     RELEASED_ATTEMPTS,
     Desired,
     EndStamp,
@@ -85,6 +86,7 @@ from hocket.model.messages import (
 )
 from hocket.model.resources import SEATS, UNMEASURED, Machine
 from hocket.model.spec import as_line
+from hocket.model.use import Consumed
 
 HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
 ENDS_UNREAD = "its disk has yet to say what it ran before the restore"
@@ -128,6 +130,7 @@ class _Task:
     objection: str | None = None
     warning: str | None = None
     lifetime: Lifetime | None = None
+    consumed: Consumed | None = None  # once it has ended
 
     @property
     def is_cpu_job(self) -> bool:
@@ -178,6 +181,8 @@ def _timed(task: TaskStatus, lifetime: Lifetime | None, now_s: float) -> TaskSta
         return task
     until_s = now_s if lifetime.ended_s is None else lifetime.ended_s
     ran_s, ago_s = max(0.0, until_s - lifetime.began_s), max(0.0, now_s - until_s)
+    if lifetime.is_only_its_end:
+        return replace(task, ended_ago_s=ago_s)
     return replace(task, ran_s=ran_s, ended_ago_s=ago_s, ended_unseen=lifetime.ended_unseen)
 
 
@@ -312,6 +317,17 @@ class AgentState:
             for some in (status.tasks, status.ended)
         )
         return replace(status, tasks=tasks, ended=ended)
+
+    def with_totals(self, status: Status, measured: Iterable[tuple[str, int, Consumed]]) -> Status:
+        """A status with what its ended tasks have used, which is also kept for a restore."""
+        consumed = list(measured)
+        for job, attempt, totals in consumed:
+            if task := self._tasks.get(TaskId(job, attempt)):
+                task.consumed = totals
+        for name in (TaskId(it.job, it.attempt) for it in status.ended):
+            if (end := self.kept_ends.by_task.get(name)) and end.consumed:
+                consumed.append((*name, end.consumed))
+        return replace(status, consumed=tuple(consumed[:MAX_TASKS])) if consumed else status
 
     def validate(self) -> None:
         held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
@@ -486,7 +502,9 @@ class AgentState:
         floor, unconfirmed = (self.epoch, self.position), not task.is_known
         submission = b"" if task.has_ended_its_job else task.submission
         end = replace(end, unhealthy=task.was_unhealthy)
-        kept = KeptEnd(name, end, task.lifetime, task.ticket, floor, submission, unconfirmed)
+        kept = KeptEnd(
+            name, end, task.lifetime, task.ticket, floor, submission, unconfirmed, task.consumed
+        )
         self.kept_ends.keep([kept])
         self._ramp_ups[task.is_cpu_job].forget(name, task.stopping or task.called_off)
         return ForgetTask(name, kept)

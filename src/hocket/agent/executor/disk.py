@@ -213,6 +213,9 @@ class AgentDisk:
         with suppress(OSError, msgspec.DecodeError):
             kept = self.stopwatch_file(tag).read_bytes()
             return lifetimes.until(msgspec.json.decode(kept, type=Reading), ended_unseen=True)
+        with suppress(OSError, ValueError):
+            if parse_record((record := self.record_file(tag)).read_bytes())[1]:
+                return lifetimes.ended_at(record.stat().st_mtime)
         return None
 
     def keep_end(self, end: KeptEnd) -> None:

@@ -17,6 +17,7 @@ from hocket.agent.executor import lifetimes
 from hocket.agent.executor.durable_files import replace_durably, sync
 from hocket.agent.shim.stopwatch import Reading, boot_s
 from hocket.model.messages import ENDS_KEPT_S, Exit
+from hocket.model.use import Consumed
 
 _IN_A_LOG = "success"
 
@@ -32,6 +33,7 @@ class _StoredEnd(msgspec.Struct, omit_defaults=True):
     ended_unseen: bool = False
     submission: bytes = b""
     unconfirmed: bool = False
+    consumed: Consumed | None = None
 
     def lifetime(self, written_s: float) -> Lifetime | None:
         if self.reading or not self.age_s:
@@ -44,7 +46,8 @@ def write(file: Path, end: KeptEnd) -> None:
     """Returns once it is durable."""
     stored = _StoredEnd(*end.task, end.exit, None, end.ticket, end.floor)
     stored.submission, stored.unconfirmed = end.submission, end.unconfirmed
-    if (lifetime := end.lifetime) and lifetime.ended_s is not None:
+    stored.consumed, lifetime = end.consumed, end.lifetime
+    if lifetime and lifetime.ended_s is not None and not lifetime.is_only_its_end:
         stored.reading = Reading.at(lifetime.began_s, lifetime.ended_s)
         stored.ended_unseen = lifetime.ended_unseen
     replace_durably(file, msgspec.json.encode(stored))
@@ -54,7 +57,8 @@ def read(file: Path) -> KeptEnd | None:
     with suppress(OSError, msgspec.DecodeError):  # earlier formats did not sync it
         it = msgspec.json.decode(file.read_bytes(), type=_StoredEnd)
         task, lifetime = TaskId(it.job, it.attempt), it.lifetime(file.stat().st_mtime)
-        return KeptEnd(task, it.exit, lifetime, it.ticket, it.floor, it.submission, it.unconfirmed)
+        papers = it.ticket, it.floor, it.submission
+        return KeptEnd(task, it.exit, lifetime, *papers, it.unconfirmed, it.consumed)
     return None
 
 

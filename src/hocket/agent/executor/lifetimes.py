@@ -23,6 +23,12 @@ def recorded_in(record: bytes) -> Lifetime | None:
     return None
 
 
+def ended_at(date_s: float) -> Lifetime:
+    """A shim of release 0.4 leaves only the date of its record."""
+    ended_s = boot_s() - max(0.0, time.time() - date_s)
+    return Lifetime(ended_s, ended_s, is_only_its_end=True)
+
+
 def so_far(shim: ShimHandle) -> Lifetime | None:
     """None if the shim has died, and its number may be another's."""
     since_s = began_s(shim.pid)
@@ -37,5 +43,7 @@ def at_its_end(shim: ShimHandle | None, running: Lifetime | None) -> Lifetime | 
             file = os.fstat(shim.record)
             if measured := recorded_in(os.pread(shim.record, file.st_size, 0)):
                 return measured
-            ended_s -= max(0.0, time.time() - file.st_mtime)  # all that a shim of 0.4 leaves
+            if not running:
+                return ended_at(file.st_mtime)
+            ended_s = ended_at(file.st_mtime).began_s
     return running and Lifetime(running.began_s, max(running.began_s, ended_s))

@@ -96,7 +96,8 @@ def reported(
     if known and known.has_ended:
         return None
     if seen.ran_s is None:
-        if seen.exit and seen.ended_ago_s and known:
+        has_run = seen.exit and seen.exit.cause in ("exited", "time_limit")
+        if has_run and seen.ended_ago_s and known:
             return _until_its_dated_end(state, task, known, seen.ended_ago_s + held_s, server)
         if seen.exit:
             return unmeasured_end(state, task, seen.exit, server)

@@ -1,0 +1,37 @@
+"""A job that comes back after a restore has its totals of use, each task's once."""
+
+import pytest
+
+from hocket.agent.core.events import KeptEnd, TaskId
+from hocket.agent.executor import end_records
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec
+from hocket.model.use import Consumed
+from tests.scheduler.core.real_agents import Site
+
+USED = Consumed(cpu_s=10.0, peak_memory_mib=500)
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2, 3), (3, 2, 1, 0), (2, 0, 3, 1)])
+@pytest.mark.parametrize("moment", ["absent", "first", "between", "second"])
+def test_a_gang_of_two_attempts_keeps_its_totals(moment, order):
+    site = Site()
+    site.each_consumes, backups = USED, {"absent": site.back_up()}
+    job = site.start(JobSpec(("train",), 16, restarts=1), 0, 1)
+    backups["first"] = site.back_up()
+    site.end(job, Exit("exited", 1, rank=0))
+    site.wait(100)
+    backups["between"] = site.back_up()
+    site.launch(job, 2, 3)
+    backups["second"] = site.back_up()
+    site.end(job)
+    site.restore(backups[moment], away=order)
+    for number in order:
+        site.hear(number)
+    assert site.state_of(job) == "succeeded"
+    assert site.state.jobs[job].totals.consumed == Consumed(cpu_s=40.0, peak_memory_mib=500)
+
+
+def test_they_are_kept_on_the_servers_disk(tmp_path):
+    end_records.write(tmp_path / "end", KeptEnd(TaskId("1", 1), Exit("exited", 0), consumed=USED))
+    assert end_records.read(tmp_path / "end").consumed == USED
