@@ -84,7 +84,7 @@ def test_a_shim_of_0_4_ended_when_it_wrote_its_record(tmp_path):
     os.utime(record, (time.time() - 3600,) * 2)
     with record.open() as file:
         shim = ShimHandle(1, 1, -1, file.fileno(), -1, -1, -1, Submission("alice", "key"))
-        began_s, ended_s, _ = lifetimes.at_its_end(shim, Lifetime(boot_s() - 5000))
+        began_s, ended_s, *_ = lifetimes.at_its_end(shim, Lifetime(boot_s() - 5000))
     assert ended_s - began_s == pytest.approx(1400, abs=60)
 
 
@@ -94,6 +94,6 @@ def test_an_end_that_format_4_kept_has_its_times(tmp_path):
     (folder / "success").write_text(record)
     os.utime(folder / "success", (time.time() - 3600,) * 2)
     [kept] = disk.kept_ends()
-    began_s, ended_s, _ = kept.lifetime
+    began_s, ended_s, *_ = kept.lifetime
     assert kept.exit.is_success and ended_s - began_s == pytest.approx(60)
     assert boot_s() - ended_s == pytest.approx(3600, abs=60)

@@ -266,5 +266,6 @@ def finish(state: State, job: Job, event: Event, at_s: float | None = None) -> N
     )
     job = replace(job, stored_spec=job.spec.without_secrets(), login=b"")
     job = late_evidence.hand_over(state, late_tickets.close(state, job))
-    job = job.with_totals(bookings=()) if job.totals.bookings else job
+    if job.latest.number or job.totals.bookings:
+        job = job.with_totals(bookings=(), consumed_before=None, key_name="")
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])

@@ -40,7 +40,7 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         attempt.limit_version,
         totals.bookings,
         queue_dates.before_its_attempt_s(job),
-        attempt.consumed_before,
+        totals.consumed_before,
         attempt.tap or ("none" if attempt.width > 1 else None),
     )
 

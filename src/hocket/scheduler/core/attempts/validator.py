@@ -241,6 +241,9 @@ def _place(state: State, job: Job, start: Start, untimed: bool) -> None:
     if not job.latest.number:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = with_latest_kept(state, checkpoints.resume(state, job))
+    needs_a_secret = ledger.keys and (len(placement.servers) > 1 or job.spec.runs_once)
+    if (key_name := ledger.keys[0] if needs_a_secret else "") or job.latest.number:
+        job = job.with_totals(key_name=key_name, consumed_before=job.totals.consumed)
     attempt = new_attempt(state, job, placement, untimed)
     plan = turns.allowed(state, job, start.plan)
     placed = replace(
@@ -312,8 +315,6 @@ def new_attempt(
         has_interfaces=bool(placement.flows) and len(interfaces) == 1 and all(interfaces),
         detours=detours.of(state, peers) if is_gang and placement.slots else (),
         tap=taps.for_attempt(state, job, placement),
-        key_name=ledger.keys[0] if ledger.keys and (is_gang or job.spec.runs_once) else "",
-        consumed_before=job.totals.consumed,
         advice=save_advice.advise(state, job, len(placement.servers)),
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,

@@ -240,7 +240,8 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
         state.ledger.fair_share.add(state.holder_of(job), -guessed_s)
     else:
         job = validator.with_latest_kept(state, job)
-        job = job.with_totals(consumed=ticket.consumed or job.totals.consumed)
+        consumed = ticket.consumed or job.totals.consumed
+        job = job.with_totals(consumed=consumed, consumed_before=consumed)
     may_be_fenced = any(it.may_be_fenced for it in found.sightings.values())
     job = _as_it_was_placed(state, job, ticket)
     job = job.with_recovered(
@@ -249,7 +250,6 @@ def _adopt(state: State, job: Job, found: Found, placement: Placement) -> None:
     job = job.with_recovered(may_be_fenced=may_be_fenced, ends_as=None, told=None)
     attempt = validator.new_attempt(state, job, placement, seats=seats)
     attempt = replace(attempt, standby=False, gang_port=ticket.gang_port, placed_s=ticket.placed_s)
-    attempt = replace(attempt, consumed_before=ticket.consumed)
     if ticket.tap:
         attempt = replace(attempt, tap=None if ticket.tap == "none" else ticket.tap)
     age_s = max(0.0, ledger.at_s - ticket.placed_s)

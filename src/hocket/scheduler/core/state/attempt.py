@@ -18,7 +18,6 @@ from hocket.model.messages import Exit, Peer, SaveAdvice
 from hocket.model.plan import Placement
 from hocket.model.tap import Tap
 from hocket.model.topology import Link
-from hocket.model.use import Consumed
 from hocket.scheduler.core.state.times import Times
 
 ROWS_A_PAGE = 128
@@ -218,8 +217,6 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     untimed: bool = False  # it was placed while the planner loaded, which has not planned it since
 
     tap: Tap | None = None  # see `taps`
-    key_name: str = ""  # of the site's key from which every replica derives its shims' secret
-    consumed_before: Consumed | None = None  # by its job's earlier attempts, for its tickets
     advice: SaveAdvice | None = None  # see `save_advice`
 
     placed_s: float = 0.0  # a date
@@ -352,8 +349,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
         progress = bytes(TASK_PROGRESS.index(row.progress) for row in self.rows)
         gone_s = max((row.gone_s for row in self.rows), default=0.0)
         closed = Closed(progress, self.started_s, self.lasted_s, self.warning, gone_s)
-        bare = replace(self, rows=NO_ROWS, closed=closed, peers=(), lost_peers=(), witnesses=())
-        return replace(bare, key_name="", consumed_before=None)
+        return replace(self, rows=NO_ROWS, closed=closed, peers=(), lost_peers=(), witnesses=())
 
 
 NO_ATTEMPT = Attempt(0, Placement((), ()))

@@ -59,6 +59,9 @@ class Totals(Struct, frozen=True, omit_defaults=True, gc=False):
     requeued: tuple[int, float] | None = None
     adopted: tuple[int, float] | None = None
     bookings: tuple[Booking, ...] = ()  # its last few bookings, until it has finished
+    # These are as its latest attempt was placed, and are kept for as long.
+    consumed_before: Consumed | None = None  # for its tickets
+    key_name: str = ""  # of the site's key from which every replica derives its shims' secret
 
 
 class Habits(Struct, frozen=True, omit_defaults=True, gc=False):
