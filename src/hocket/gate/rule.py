@@ -18,10 +18,6 @@ one, so such a host runs free to find out. That tells the truth only if no other
 so all hosts forget what they found at the same moments of the clock. A host that has gone free by
 its own count may be waiting for another's holds, so what it first finds excuses no lost turns.
 
-No timed loop shows that the neighbours have gone quiet. So a job that is much padded makes a *check*
-now and then: it goes unheld until one loop takes a whole period, which shows that it has met them.
-That takes only a few loops, where measuring afresh would undo the whole group's step.
-
 Plans are judged when a burst ends. That is one moment for all of a job's hosts, so they agree.
 The functions use plain numbers only, so that the simulator can compile this very code.
 """
@@ -44,8 +40,6 @@ FREE_LOOPS_REMEMBERED = 48
 STALL = 2.0  # a loop that is this many times as long as those around it
 FORGET_EVERY_TURNS = 2048  # what running free cost; the neighbours may have gone quiet since
 DOUBT_EVERY_TURNS = 128  # the same, on a host that `is_in_doubt`
-MOST_STAKE_LOOPS = 6.0  # lost beyond `MOST_LOSS` between two checks; the promise allows ten
-CHECK_LOOPS = 16  # in which a job that is not held drifts into any neighbour's bursts
 MUCH_HELD = 1 / 8  # of the period
 OWN_LOOPS_REMEMBERED = 16
 
@@ -73,7 +67,6 @@ class Pacing:
     own_ms: float = 0.0  # the mean of the latest timed loops, less their holds
     least_own_ms: float = 0.0  # of the first few of `timed_loops`
     usual_own_ms: float = 0.0  # what `own_ms` has been since, against which a fall shows
-    check_loops: int = 0  # that are left of a check
 
 
 def next_turn(
@@ -109,7 +102,7 @@ def follows_plan(job: Pacing) -> bool:
 def release_ms(job: Pacing, now_ms: float, own_loop_ms: float) -> float:
     """When a burst that is ready now may begin. `own_loop_ms` is the latest loop less its hold."""
     taken, job.last_turn = job.last_turn, NO_TURN
-    if job.check_loops > 0 or not follows_plan(job):
+    if not follows_plan(job):
         return now_ms
     slip_ms = LATEST * job.period_ms if job.loop_ms > 0 else job.slip_ms
     turn, go_ms = next_turn(now_ms, taken + job.given_up, job.period_ms, job.shift_ms, slip_ms)
@@ -142,9 +135,6 @@ def count_loop(
     job: Pacing, ended_ms: float, took_ms: float, compute_ms: float, burst_ms: float
 ) -> None:
     """Charge a whole loop to the budget, or learn from it what running free costs."""
-    if job.check_loops > 0:
-        count_check_loop(job, took_ms)
-        return
     if job.last_turn == NO_TURN:
         count_free_loop(job, ended_ms, took_ms, compute_ms)
         return
@@ -155,8 +145,6 @@ def count_loop(
     era_ms = (DOUBT_EVERY_TURNS if is_in_doubt(job) else FORGET_EVERY_TURNS) * job.period_ms
     if ended_ms // era_ms != (ended_ms - took_ms) // era_ms:
         job.free_loops = 0
-    elif is_check_due(job, ended_ms, took_ms):
-        job.check_loops = CHECK_LOOPS
     if job.free_loops >= SHORTEST_SPELL_TURNS:
         took_ms -= compute_ms - job.free_compute_ms  # which is not the plan's doing
     saved_periods = max(-1.0, min(1.0, (allowed_loop_ms(job) - took_ms) / job.period_ms))
@@ -165,23 +153,6 @@ def count_loop(
         job.spell_turns = 0
     elif job.credit_periods < -OVERDRAFT_PERIODS:
         begin_free_spell(job, ended_ms)
-
-
-def is_check_due(job: Pacing, ended_ms: float, took_ms: float) -> bool:
-    """It goes by the plan and the clock alone, so that all hosts check together."""
-    excess = 1 - job.loop_ms / job.period_ms - MOST_LOSS
-    if excess * FORGET_EVERY_TURNS <= MOST_STAKE_LOOPS:
-        return False
-    every_ms = math.floor(MOST_STAKE_LOOPS / excess) * job.period_ms
-    return ended_ms // every_ms != (ended_ms - took_ms) // every_ms
-
-
-def count_check_loop(job: Pacing, took_ms: float) -> None:
-    job.check_loops -= 1
-    if took_ms >= job.period_ms:
-        job.check_loops = 0
-    elif job.check_loops == 0:
-        job.free_loops = 0
 
 
 def is_in_doubt(job: Pacing) -> bool:
