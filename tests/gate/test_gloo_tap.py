@@ -228,3 +228,41 @@ def test_trainings_in_forked_children_are_each_recorded(tmp_path):
         with TapReader(path, os.getuid()) as reader:
             transfers += reader.new_transfers()
     assert len(transfers) == 6
+
+
+@needs("torch")
+@pytest.mark.parametrize(
+    ("wait", "named"),
+    [("recv(ones, 1)", [1]), ("barrier()", [1]), ("send(ones, 1)", [1]), ("recv(ones)", [])],
+)
+def test_only_the_rank_for_which_another_waits_is_named(tmp_path, wait, named):
+    script = f"""
+        import threading
+        from hocket.agent.shim.absent_ranks import AbsentRanks
+        from hocket.gate.tap_file import TapReader
+        from pathlib import Path
+        distributed.init_process_group("gloo")
+        distributed.all_reduce(ones := torch.ones(4))
+        for sender in 0, 1:
+            (distributed.send if rank == sender else distributed.recv)(ones, 1 - rank)
+        if rank:
+            Path(folder, "idle").touch()
+            wait_for("done")
+            os._exit(0)
+        wait_for("idle")
+        readers = [TapReader(it, os.getuid()) for it in Path(folder).glob("{FILE_PREFIX}*")]
+        own, other = sorted(readers, key=lambda it: it.pid != os.getpid())
+        before = own.communicators()
+        threading.Thread(target=lambda: distributed.{wait}, daemon=True).start()
+        while own.communicators() == before:
+            time.sleep(0.01)
+        shims = AbsentRanks("one"), AbsentRanks("other")
+        for shim, reader in [*zip(shims, (own, other))] * 2:
+            shim.look(1, 0.1, {{0: reader.communicators()}})
+            shim.compare(lambda lists, _: [(lists, shims[0].hear(lists))])
+        Path(folder, "judged").write_text(str([at for at, it in enumerate(shims) if it.warning]))
+        Path(folder, "done").touch()
+        os._exit(0)
+    """
+    run_pair(tmp_path, script)
+    assert (tmp_path / "judged").read_text() == str(named)

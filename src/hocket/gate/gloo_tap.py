@@ -31,6 +31,7 @@ from hocket.gate.tap_file import FOLDER_VARIABLE, Communicator, Transfer
 from hocket.gate.tap_writer import TapWriter, now_us
 
 _STORE_ANSWERS = timedelta(seconds=3)
+_MOST_PAIRS = 64  # that a process lists, which leaves room for its groups
 
 
 class _World(NamedTuple):
@@ -45,6 +46,7 @@ class _Group:
         self.me = Member(group.rank(), len(self._ranks), is_gloo=True)
         self.issued, self.waiter = 0, Waiter()
         self._is_here: bool | None = None
+        self.pairs: dict[tuple[int, int], Communicator] = {}  # by sender and receiver
 
     def is_on_one_server(self) -> bool:
         """As far as is known."""
@@ -56,6 +58,7 @@ class _Group:
 class _Tap:
     def __init__(self) -> None:
         self._writer: TapWriter | None = None
+        self._pairs = 0
         self._pid = 0  # of the process that made it, since a forked one needs its own
         self._world: _World | None = None  # none while it is off
         self._groups: weakref.WeakKeyDictionary[object, _Group] = weakref.WeakKeyDictionary()
@@ -79,6 +82,7 @@ class _Tap:
             self._writer, self._pid = TapWriter(os.environ[FOLDER_VARIABLE]), os.getpid()
             if is_first:
                 operators.watch(self._watch)
+                operators.watch_waits(self._watch)
                 atexit.register(Waiter.stop_all)
         self._world = _World(name, places)
 
@@ -102,7 +106,10 @@ class _Tap:
         (device, sizes), me = call.device_and_sizes(), group.me
         if sizes and device != "cpu":
             return None
-        group.issued += call.name != "send"
+        if call.name in ("send", "recv_", "recv_any_source_"):
+            self._count_in_pair(call, group, writer)
+        else:
+            group.issued += 1
         writer.describe(Communicator(group.name, me.rank, me.size, group.issued, 1))
         key, sends = _even_sends(call.name, call.algorithm, me, sum(sizes), call.peer)
         if uneven := call.uneven_sends(sizes):
@@ -117,6 +124,23 @@ class _Tap:
                 writer.write(Transfer(*place, peer, sent_bytes, ready_us, held_us, now_us()))
 
         return partial(self._when_done, call, group, write)
+
+    def _count_in_pair(self, call: Call, group: _Group, writer: TapWriter) -> None:
+        """A sender and its receiver are listed as a group of two, so that it shows who waits.
+
+        A pair of a rank with itself is never heard of in full, so that rank is never named. It
+        stands for a receive from any source, and for pairs that there is no room for.
+        """
+        me, is_receiver = group.me.rank, call.name != "send"
+        peer = call.peer[0] if call.peer else me
+        ends = (peer, me) if is_receiver else (me, peer)
+        if ends not in group.pairs and self._pairs >= _MOST_PAIRS:
+            ends, is_receiver = (me, me), True
+        if (pair := group.pairs.get(ends)) is None:
+            self._pairs += 1
+            pair = Communicator(_digest(group.name, *ends), int(is_receiver), 2, 0, 1)
+        group.pairs[ends] = pair = pair._replace(issued=pair.issued + 1)
+        writer.describe(pair)
 
     def _when_done(self, call: Call, group: _Group, write: Callable[[], None], result: Any) -> None:
         """A send or a reduce-scatter allows one wait, so unless awaited it seems to take none."""

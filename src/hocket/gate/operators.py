@@ -44,6 +44,11 @@ _OPERATORS = {
     "gather_": _Operator(collectives.send, "input_tensors", "root_rank"),
     "send": _Operator(collectives.send, "tensors", "dst"),
 }
+_WAITS = {  # in which a process sends next to nothing
+    "recv_": _Operator(lambda *_: [], "tensors", "src"),
+    "recv_any_source_": _Operator(lambda *_: [], "tensors"),
+    "barrier": _Operator(lambda *_: [], "tensor"),
+}
 
 
 class Call(NamedTuple):
@@ -75,19 +80,27 @@ Watcher = Callable[[Call], Callable[[Any], None] | None]
 # An operator has room for one such kernel, and the tap for gloo has its own copy of this module.
 _first = sys.modules.setdefault("_hocket_operators_1", sys.modules[__name__])
 _watchers: list[Watcher] = []
-_library: Any = None  # its kernels last as long as it does
+_libraries: list[Any] = []  # their kernels last as long as they do
 
 
 def watch(watcher: Watcher) -> None:
-    global _library
     if _first.watch is not watch:
         _first.watch(watcher)
         return
-    if _library is None:
-        _library = torch.library.Library("c10d", "IMPL")
-        for name, operator in _OPERATORS.items():
-            _library.impl(name, _kernel(name, operator), "BackendSelect", with_keyset=True)
+    if not _watchers:
+        _add_kernels(_OPERATORS, _watchers)
     _watchers.append(watcher)
+
+
+def watch_waits(watcher: Watcher) -> None:
+    """Receives and barriers. A process may call this once."""
+    _add_kernels(_WAITS, [watcher])
+
+
+def _add_kernels(operators: dict[str, _Operator], watchers: list[Watcher]) -> None:
+    _libraries.append(library := torch.library.Library("c10d", "IMPL"))
+    for name, operator in operators.items():
+        library.impl(name, _kernel(name, operator, watchers), "BackendSelect", with_keyset=True)
 
 
 def world_store(store: Any = None) -> Any:
@@ -99,7 +112,7 @@ def world_store(store: Any = None) -> Any:
     return distributed.PrefixStore(restarts, store.clone())
 
 
-def _kernel(name: str, operator: _Operator) -> Callable[..., object]:
+def _kernel(name: str, operator: _Operator, watchers: list[Watcher]) -> Callable[..., object]:
     """`BackendSelect` is the last stop before the device's own kernel, so tracing is done."""
     original = getattr(torch.ops.c10d, name).default
     rest = torch._C._dispatch_keyset_full_after(torch._C.DispatchKey.BackendSelect)
@@ -118,7 +131,7 @@ def _kernel(name: str, operator: _Operator) -> Callable[..., object]:
             [] if splits_at is None else arguments[splits_at],
             async_at < len(arguments) and not arguments[async_at],
         )
-        waiting = [watcher(call) for watcher in _watchers]
+        waiting = [watcher(call) for watcher in watchers]
         result = original.redispatch(keys & rest, *arguments, **options)
         for each in waiting:
             if each:
