@@ -4,14 +4,11 @@ from unittest.mock import Mock
 
 from hocket.cli.tap_trial import trial_job
 from hocket.model.pool import PoolView
-from tests.known_bugs import known_bug, the_bug
 from tests.slurm.test_borrowing import COUNTS
 
 
-@known_bug("it asks for any two servers, and gets two of one NVLink domain")
 def test_the_trial_does_not_stay_within_an_nvlink_domain():
     pool = PoolView("gpu", 4, 400.0, **dict.fromkeys(COUNTS, 0) | {"servers": 36})
     spec = trial_job(Mock(pools=lambda: [pool]), "nccl", [], None, None)
     assert spec.accelerators == 8
-    with the_bug():
-        assert spec.env.get("NCCL_MNNVL_ENABLE") == "0"
+    assert spec.env.get("NCCL_MNNVL_ENABLE") == "0"

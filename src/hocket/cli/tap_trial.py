@@ -45,7 +45,8 @@ def trial_job(
             "process_per": "accelerator",
             "pool": pools[0].name,
             "image": image,
-            "env": {TRIAL_VARIABLE: library},
+            # NCCL counts an NVLink domain as one node, and within a node the tap records nothing.
+            "env": {TRIAL_VARIABLE: library, "NCCL_MNNVL_ENABLE": "0"},
             "workdir": None if command else "",
             "timing": False,
             "time_limit_s": TIME_LIMIT_S,
