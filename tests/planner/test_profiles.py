@@ -99,3 +99,14 @@ def test_a_link_that_slows_down_is_not_learned() -> None:
     host.run(TRUTH, 40)
     assert_near(host.run(TRUTH, 100, slowed=10), TRUTH)
     assert_near(host.run(TRUTH, 100, slowed=2.5, hindrance=2), TRUTH)
+
+
+@pytest.mark.parametrize(("deviations", "changes"), [(4.2, 0), (8.0, 1)])
+def test_a_profile_s_own_error_by_chance_is_no_change_of_the_loop(deviations, changes) -> None:
+    """As a new planner finds it, which has more loops than the profile was learned from."""
+    sd_ms = TRUTH.jitter * TRUTH.iteration_ms
+    compute_ms = TRUTH.compute_ms + deviations * sd_ms / MANY_LOOPS**0.5
+    sent_bytes = TRUTH.burst_ms * TRUTH.gbps * BYTES_PER_GBIT_MS
+    report = Report(12, compute_ms, sd_ms, TRUTH.burst_ms, TRUTH.burst_ms, sent_bytes)
+    learner = Learner(usual_gbps=280)
+    assert any(learner.learn(report, TRUTH, 1.0) for _ in range(100)) == bool(changes)

@@ -151,9 +151,12 @@ def _agree(known: Profile, seen: Profile, wander_ms: float, loops: int, deviatio
     loop_ms, chance = known.iteration_ms, _DEVIATIONS / math.sqrt(loops)
     wander_ms = max(wander_ms, min(known.jitter, DEFAULT_JITTER) * loop_ms)
     chance_ms = deviations * wander_ms / math.sqrt(loops)
+    allowed_ms = _LOOP_TOLERANCE * loop_ms + chance_ms
+    if deviations == _DEVIATIONS:  # the known mean is off by chance too
+        allowed_ms = max(allowed_ms, deviations * wander_ms * math.sqrt(1 / loops + 1 / MANY_LOOPS))
     rougher = seen.jitter / max(LEAST_JITTER, known.jitter)
     return (
-        abs(seen.compute_ms - known.compute_ms) <= _LOOP_TOLERANCE * loop_ms + chance_ms
+        abs(seen.compute_ms - known.compute_ms) <= allowed_ms
         and abs(seen.burst_ms - known.burst_ms) <= _BURST_TOLERANCE * loop_ms
         and _close(known.gbps, seen.gbps)
         and (known.gated, known.overlaps) == (seen.gated, seen.overlaps)
