@@ -9,7 +9,6 @@ import pytest
 from hocket.gate import Timing
 from hocket.gate.channel import pack_timing
 from tests.gate.test_gate import Host, channel, publish
-from tests.known_bugs import known_bug, the_bug
 
 __all__ = ["channel"]
 
@@ -146,7 +145,6 @@ def test_a_short_loop_after_a_slow_one_is_held_for_a_period_at_most(channel: Pat
             host.now_ms += 450
 
 
-@known_bug("each gate spends an overdraft of its own")
 def test_hosts_whose_clocks_disagree_keep_to_the_budget(channel: Path) -> None:
     publish(channel, pack_timing(Timing(2, 208, 20, 15, 200, 90)))
     job = Job(8, jitter=0.02)
@@ -154,5 +152,4 @@ def test_hosts_whose_clocks_disagree_keep_to_the_budget(channel: Path) -> None:
         host.step_ms = 156 * (number % 8)
     is_within_budget = job.is_within_budget(400, [110] * 8, 88)
     assert job.turns_taken
-    with the_bug():
-        assert is_within_budget
+    assert is_within_budget

@@ -17,6 +17,7 @@ in timed ones less their holds. The latter is too short on a host that would els
 one, so such a host runs free to find out. That tells the truth only if no other host is being held,
 so all hosts forget what they found at the same moments of the clock. A host that has gone free by
 its own count may be waiting for another's holds, so what it first finds excuses no lost turns.
+It also goes on charging its loops, so that all hosts overdraw together and not one after another.
 
 Plans are judged when a burst ends. That is one moment for all of a job's hosts, so they agree.
 The functions use plain numbers only, so that the simulator can compile this very code.
@@ -136,6 +137,8 @@ def count_loop(
 ) -> None:
     """Charge a whole loop to the budget, or learn from it what running free costs."""
     if job.last_turn == NO_TURN:
+        if job.free_until_ms == 0 and is_on_trust(job):  # the other hosts may still be holding
+            charge(job, ended_ms, trusted_loop_ms(job.loop_ms) - took_ms)
         count_free_loop(job, ended_ms, took_ms, compute_ms)
         return
     if job.loop_ms == 0:
@@ -147,7 +150,11 @@ def count_loop(
         job.free_loops = 0
     if job.free_loops >= SHORTEST_SPELL_TURNS:
         took_ms -= compute_ms - job.free_compute_ms  # which is not the plan's doing
-    saved_periods = max(-1.0, min(1.0, (allowed_loop_ms(job) - took_ms) / job.period_ms))
+    charge(job, ended_ms, allowed_loop_ms(job) - took_ms)
+
+
+def charge(job: Pacing, ended_ms: float, saved_ms: float) -> None:
+    saved_periods = max(-1.0, min(1.0, saved_ms / job.period_ms))
     job.credit_periods = min(job.credit_periods + saved_periods, MOST_CREDIT_PERIODS)
     if job.credit_periods == MOST_CREDIT_PERIODS:
         job.spell_turns = 0
@@ -155,9 +162,14 @@ def count_loop(
         begin_free_spell(job, ended_ms)
 
 
+def is_on_trust(job: Pacing) -> bool:
+    """Whether the plan is so little padded that it needs no evidence."""
+    return 0 < job.period_ms <= trusted_loop_ms(job.loop_ms)
+
+
 def is_in_doubt(job: Pacing) -> bool:
     """Whether a slower host may be all that excuses the plan. This one cannot see it recover."""
-    most_held = MOST_LOSS if job.period_ms <= trusted_loop_ms(job.loop_ms) else MUCH_HELD
+    most_held = MOST_LOSS if is_on_trust(job) else MUCH_HELD
     return job.own_ms < max((1 - most_held) * job.period_ms, (1 - MOST_COST) * job.loop_ms)
 
 
@@ -186,8 +198,7 @@ def learn_free_loop(job: Pacing, took_ms: float, compute_ms: float) -> None:
     took_ms = min(took_ms, STALL * (max(job.free_ms, job.loop_ms) or took_ms))
     job.free_loops = min(job.free_loops + 1, FREE_LOOPS_REMEMBERED)
     if job.free_loops == 1:
-        is_on_trust = 0 < job.period_ms <= trusted_loop_ms(job.loop_ms)
-        job.went_free_alone = int(is_on_trust or job.free_until_ms > 0)
+        job.went_free_alone = int(is_on_trust(job) or job.free_until_ms > 0)
     job.free_ms += (took_ms - job.free_ms) / job.free_loops
     job.free_compute_ms += (min(compute_ms, took_ms) - job.free_compute_ms) / job.free_loops
 
