@@ -10,6 +10,7 @@ from hocket.model.job import Report
 from hocket.planner.timing.affinity import Node
 
 MOST_DEFICIT_LOOPS = 4.0
+MOST_A_REPORT_LOOPS = 3.0  # less, since one report may hold a stall that no plan caused
 LEEWAY = 0.01  # of the loop, for a job that was asked to give something up
 FIRST_REST_LOOPS, LONGEST_REST_LOOPS = 512, 16_384
 
@@ -35,7 +36,7 @@ class Payoff:
         excess_loops = (
             report.loops * (report.hold_ms + report.burst_ms - _bar_ms(node)) / node.loop_ms
         )
-        self._deficit_loops = max(0.0, self._deficit_loops + excess_loops)
+        self._deficit_loops = max(0.0, self._deficit_loops + min(excess_loops, MOST_A_REPORT_LOOPS))
         if self._deficit_loops < MOST_DEFICIT_LOOPS:
             return False
         self._deficit_loops = 0.0
