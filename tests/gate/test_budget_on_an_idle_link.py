@@ -1,4 +1,4 @@
-"""Padding that paid beside a neighbour is bounded too once the link is idle."""
+"""Padding that paid beside a neighbour, once the link is idle and no planner says so."""
 
 from hocket.gate import Timing
 from hocket.gate.channel import pack_timing

@@ -150,6 +150,12 @@ class JobMeasured(Struct, frozen=True, tag=True):
     means: Report | None = None
 
 
+class JobQuiet(Struct, frozen=True, tag=True):
+    """It has stopped looping, as to evaluate or because it hangs, until it is measured again."""
+
+    job: str
+
+
 class FlowsMeasured(Struct, frozen=True, tag=True):
     """Replaces what was known of the flows from these of a job's servers."""
 
@@ -166,7 +172,8 @@ class RecipeLearned(Struct, frozen=True, tag=True):
 
 
 Columns = RunningJobs | WaitingJobs
-Fact = JobView | Columns | ServerView | SiteView | RecipeLearned | JobMeasured | FlowsMeasured
+Telemetry = JobMeasured | JobQuiet | FlowsMeasured
+Fact = JobView | Columns | ServerView | SiteView | RecipeLearned | Telemetry
 
 
 class Start(Struct, frozen=True, tag=True):

@@ -35,6 +35,7 @@ from hocket.model.planning import (
     Fact,
     Forecast,
     JobMeasured,
+    JobQuiet,
     JobView,
     PlannerAnswer,
     Replan,
@@ -110,7 +111,7 @@ class Planning:
         self._is_loading, self._has_compiled = True, False
         self._answered_s = -math.inf
         self._awaited_s = math.inf  # since when a job may have waited only for that
-        self._measured: dict[str, tuple[Measurement, Report | None]] = {}
+        self._measured: dict[str, tuple[Measurement, Report | None] | None] = {}  # none: quiet
         self._takeovers, self._taken_over_s = 0, -math.inf
         self._explanations = Explanations()
         self._wake = asyncio.Event()
@@ -150,6 +151,9 @@ class Planning:
     def measured(self, job: Job, measurement: Measurement, means: Report | None) -> None:
         if self._is_current():
             self._measured[job.id] = measurement, means
+
+    def fell_quiet(self, jobs: Sequence[str]) -> None:
+        self._measured.update(dict.fromkeys(jobs))
 
     async def explain(self, name: str) -> PlannerAnswer:
         job = self._log_follower.state.jobs.get(name.partition(AND)[0])
@@ -390,11 +394,13 @@ class Planning:
         names = list(islice(self._measured, MEASURED_A_ROUND))
         measured = {name: self._measured.pop(name) for name in names}
         jobs, origin_s = self._log_follower.state.jobs, self._log_follower.state.ledger.origin_s
-        return [
-            JobMeasured(name, measurement.report, _first_loop_s(measurement) - origin_s, means)
-            for name, (measurement, means) in measured.items()
-            if name in jobs and jobs[name].version == measurement.version
-        ]
+        facts: list[Fact] = []
+        for name, seen in measured.items():
+            if seen is None:
+                facts.append(JobQuiet(name))
+            elif name in jobs and jobs[name].version == (one := seen[0]).version:
+                facts.append(JobMeasured(name, one.report, _first_loop_s(one) - origin_s, seen[1]))
+        return facts
 
     def _propose(
         self, generation: int, seen: int, outcome: PlannerReply, was_loading: bool

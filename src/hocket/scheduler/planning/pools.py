@@ -29,6 +29,7 @@ from hocket.model.planning import (
     FlowsMeasured,
     Forecast,
     JobMeasured,
+    JobQuiet,
     JobView,
     Policy,
     RunningJobs,
@@ -112,7 +113,7 @@ class Pools:
                 self._tell_of_running(fact)
             case WaitingJobs():
                 self._tell_of_waiting(fact)
-            case JobMeasured(name) | FlowsMeasured(name):
+            case JobMeasured(name) | JobQuiet(name) | FlowsMeasured(name):
                 self._tell_of_job(name, fact)
             case _:
                 if isinstance(fact, SiteView):

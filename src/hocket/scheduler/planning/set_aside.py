@@ -23,6 +23,7 @@ from hocket.model.planning import (
     Fact,
     FlowsMeasured,
     JobMeasured,
+    JobQuiet,
     JobView,
     Placed,
     Running,
@@ -70,7 +71,7 @@ def culprit(error: Exception) -> str:
     """The job that the innermost call was about, if any."""
     for frame, _ in reversed(list(traceback.walk_tb(error.__traceback__))):
         for value in frame.f_locals.values():
-            if isinstance(value, JobView | JobMeasured | FlowsMeasured):
+            if isinstance(value, JobView | JobMeasured | JobQuiet | FlowsMeasured):
                 return value.job
             if isinstance(value, Request):
                 return value.name
@@ -80,7 +81,9 @@ def culprit(error: Exception) -> str:
 def as_told(facts: list[Fact], aside: Mapping[str, Treatment]) -> Iterator[Fact]:
     for fact in facts:
         match fact:
-            case JobMeasured(name) | FlowsMeasured(name) if _treatment(name, aside):
+            case JobMeasured(name) | JobQuiet(name) | FlowsMeasured(name) if _treatment(
+                name, aside
+            ):
                 continue
             case JobView(name, request, placed) if request and (how := _treatment(name, aside)):
                 plain = replace(fact, request=_plain(request), placed=placed and _untimed(placed))

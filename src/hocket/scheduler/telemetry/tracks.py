@@ -4,6 +4,7 @@ import math
 from array import array
 
 from hocket.model.job import LEAST_LAG
+from hocket.model.messages import PING_EVERY_S
 from hocket.scheduler.telemetry import samples
 from hocket.scheduler.telemetry.parcels import (
     AttemptId,
@@ -23,6 +24,7 @@ from hocket.scheduler.telemetry.task_uses import TaskUses
 SAMPLES_KEPT = 90
 SAMPLES_KEPT_IN_ONE_SERVER = 18  # such jobs are many, and report less often
 REPORTS_MISSED = 3  # after which a job no longer counts as looping
+TIMED_REPORT_AWAITED_S = 2.5 * PING_EVERY_S  # a job that takes turns reports with every ping
 
 
 class Track:
@@ -81,7 +83,9 @@ class Track:
         """Returns whether that is news."""
         has_stopped = False
         if self.is_looping and self.loops:
-            within_s = REPORTS_MISSED * (REPORT_AWAITED_S + self.loops.latest.report.loop_ms / 1000)
+            report = self.loops.latest.report
+            awaited_s = TIMED_REPORT_AWAITED_S if report.hold_ms else REPORT_AWAITED_S
+            within_s = REPORTS_MISSED * (awaited_s + report.loop_ms / 1000)
             has_stopped = now_s > self._looped_s + within_s
             self.is_looping = not has_stopped
         return (self.uses.expire(now_s) and self.uses.is_news()) or has_stopped
