@@ -38,6 +38,42 @@ A second void from one user widens it to all that user's commands of the kind. B
 
 A first version set a barred server aside only when its next report was refused. A bystander's job was placed there in between, and stayed starting. The void itself now does it.
 
+## An applier that dies
+
+At first a leader that died between its append and its void stayed on the list, and the replicas halted.
+
+| what could show that it applied nothing | verdict |
+| --- | --- |
+| It tells the others when the entry raises. | It may die before that, or of that very entry. |
+| It writes a note to its disk when the entry raises. | Likewise. The lack of a note must be the proof, so it is success that must be noted. |
+| It notes each success on its disk. | A hung disk would stop the replica's thread, and a disk can come back in an older version, which would be a false proof. |
+| **It notes each success in shared memory, before anything comes of it.** | Kept. That *memo* costs one store of 16 bytes, outlasts the process, and is gone with the machine. |
+
+Each name on the list begins with its memo's. A lock gives the memo to one process at a time, so the next process knows that the last is dead. If the memo is behind the entry, it takes the other's place on the list, tries the entry, and leaves.
+It has a name of its own, since a write of the dead one's may still be on its way, and must fail its guard.
+
+### A dead machine
+
+Take two runs that are alike until the leader has appended an entry, which raises on every other replica. In the first it raises on the leader too. In the second the leader's state differs, so it applies the entry and answers a client.
+In both, the leader's machine then dies before anything more has left it for the store or a replica. All that survives is the same in both. Voiding would lose an acknowledged entry in the second, so nobody may void in the first.
+
+The only way out is that no second run exists: whoever applies an entry first must tell nobody anything until another machine or its own disk has that news. That adds a round trip or a flush to every entry,
+during which the replica may neither answer a read nor send an order. It would guard only against a bug and a machine's death within the same few milliseconds, or while that machine cannot reach the store. It was not built.
+
+## Work that no command asked for
+
+Each entry first rings alarms, books late ends and so on. A raise there halted the replicas, since an empty entry could not be voided and there was nothing to bar.
+
+Each such *chore* now says what it is about before it begins. Any entry can be voided, also an election without commands, and a void itself does no chores. A barred chore stays due, and so is done once a release has mended the bug.
+
+- **Blame is as narrow as the work.** An alarm, an eviction and a follow-up are one job's, and a late booking is one server's. A second void bars that kind for the user, so an array costs two voids.
+- **What follows from several chores is blamed on them all,** or on their kinds if they are over 16. Settling claims and sets after each chore would name the culprit, but would make a set's work grow with the square of its parts.
+- **Barred work is not due,** or the leader would append entries without a pause for ten minutes.
+- **A raise with nothing to bar is not voided.** It would only come again, and each void costs a reload.
+- A void that let no time pass was tried first. The log then lost the time since the entry before.
+
+A follower now holds an empty entry too until it has the leader's word, and joins the list if that does not come. While a user's chores are barred, each entry passes over those that are due.
+
 ## What it costs
 
 - Each append writes one more small key. The leader tells the followers after it has applied an entry, and no longer before, so their answers wait for both. Neither was measured at scale.
@@ -49,11 +85,11 @@ A first version set a barred server aside only when its next report was refused.
 
 ## What is left
 
-- A leader that dies between its append and its void stays on the list, and so does a follower that dies as it tries the entry. The replicas then halt, as they did before, since that process may have answered.
-- A raise for which no command is to blame, as when an alarm rings, halts the replicas. So does one in an election's entry.
+- If an applier's whole machine goes down before it has left the list, the replicas halt. [No protocol can avoid that](#a-dead-machine) without slowing every entry.
+- So does a raise in the commands of an election, which are a site's first entries and a restore, or in the few lines that count an entry's time.
 - No start or end on a barred server is noticed until the bar ends. If one wide job makes each of its servers' reports raise, each costs a void.
 
 ## Tests
 
 `tests/scheduler/replication/test_voiding.py` plants a bug in each kind of command, and forces the cases that the unsafe rules get wrong. `bench/run simulation --voids` adds random faults, with a bug that shows on only some replicas.
-Both fail if a follower may apply an entry without joining the list. `tests/end_to_end/test_voids.py` has real processes and etcd.
+Both fail if a follower may apply an entry without joining the list. `tests/end_to_end/test_voids.py` has real processes and etcd. `tests/scheduler/core/test_chores.py` plants a bug in each kind of a job's chore.

@@ -261,9 +261,41 @@ def test_a_replica_on_which_an_entry_raises_only_once_serves_again_by_itself(sit
     assert not site.checks.counts["voids"]
 
 
-@known_bug("a leader that dies between its append and its void leaves the replicas halted")
-def test_the_site_goes_on_though_the_leader_dies_as_an_entry_raises(site):
-    site.once_it_raises(lambda: site._crash_replica(site.leader))
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_the_site_goes_on_though_the_leader_dies_as_an_entry_raises(site, restarts):
+    site.undo = lambda: site.send(site.follower, FATAL)
+    for _ in range(restarts):
+        site.once_it_raises(lambda: site._crash_replica(site.leader))
+        site.undo()
+        site.wait(5)
+    assert not site.checks.counts["voids"]
+    site.undo()
+    site.wait(30)
+    assert not any(node.replica.failure for node in site.network.nodes)
+    assert site.checks.truth.ledger.voids == 1
+    site.assert_bobs_jobs_run()
+
+
+def test_or_before_it_learns_that_its_entry_is_in_the_log(site):
+    restarts, written = [], site.checks.note_written
+
+    def note_written(entry, after):
+        written(entry, after)
+        if not restarts and any(it.command == FATAL for it in entry.proposals):
+            restarts.append(site._crash_replica(site.leader))
+
+    site.checks.note_written = note_written
+    site.send(site.follower, FATAL)
+    site.wait(5)
+    restarts[0]()
+    site.wait(30)
+    assert site.checks.truth.ledger.voids == 1
+    site.assert_bobs_jobs_run()
+
+
+@known_bug("nothing that is left can show that the leader did not acknowledge that entry")
+def test_the_site_goes_on_though_the_leader_s_machine_dies_as_an_entry_raises(site):
+    site.once_it_raises(lambda: site.reboot_replica(site.leader))
     site.send(site.follower, FATAL)
     site.wait(5)
     site.undo()
@@ -272,19 +304,50 @@ def test_the_site_goes_on_though_the_leader_dies_as_an_entry_raises(site):
         assert not any(node.replica.failure for node in site.network.nodes)
 
 
-@known_bug("a raise for which no command is to blame halts the replicas")
 def test_the_site_goes_on_though_the_passing_of_time_raises(site, monkeypatch):
     def ring_alarms(state):
         if site.here() is not None and state.ledger.uptime_s > 10:
             raise Planted
 
+    site.checks.is_buggy_chore = lambda *_: False
     monkeypatch.setattr(machine, "_ring_alarms", ring_alarms)
     site.wait(30)
-    with the_bug():
-        assert not any(node.replica.failure for node in site.network.nodes)
+    assert not any(node.replica.failure for node in site.network.nodes)
+    assert site.checks.truth.ledger.voids == 1
+
+
+@pytest.mark.parametrize("at_an_election", [False, True])
+@pytest.mark.parametrize(
+    "kind", ["the calendar's upkeep", "the count of usage", "the end of a pause"]
+)
+def test_with_a_bug_in_a_chore_jobs_go_on(site, kind, at_an_election):
+    epoch = site.checks.truth.ledger.epoch
+    restart = site._crash_replica(site.leader if at_an_election else site.other)
+    site.checks.is_buggy_chore = lambda its, *_: its == kind
+    site.wait(5)
+    restart()
+    site.wait(5)
+    site.assert_bobs_jobs_run()
+    ledger = site.checks.truth.ledger
+    assert [bar.source.kind for bar in ledger.bars] == [kind]
+    assert ledger.epoch >= epoch + 1 + at_an_election
+
+
+def test_a_chore_that_was_done_stands_though_it_raises_on_every_replica_after_a_restart(site):
+    site.raises_on, site.checks.is_buggy_chore = set(), lambda *_: True
+    site.wait(1)
+    while site.checks.truth.ledger.position != site.checks._last:
+        site.wait(0.001)
+    position, site.raises_on = site.checks.truth.ledger.position, {0, 1, 2}
+    for number in range(3):
+        site._crash_replica(number)()
+    site.wait(30)
+    assert all(node.replica.failure for node in site.network.nodes)
+    assert site.checks.truth.ledger.position == position and not site.checks.counts["voids"]
 
 
 @pytest.mark.parametrize("first", range(0, 16, 4))
 def test_voids_under_faults_break_no_promise(first):
     counts = sum((simulate_voids(seed).counts for seed in range(first, first + 4)), Counter())
     assert counts["raises"] > counts["voids"] > 0 and counts["backups after a void"]
+    assert counts["chores that met a bug"]

@@ -19,6 +19,7 @@ from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.log import Log
+from hocket.scheduler.replication.memo import Memo
 from hocket.scheduler.replication.peers import FROM_PEER, PeerMessage, Peers
 from hocket.site.power import Power
 from tests.scheduler.planning.knowledge import assert_knows
@@ -42,6 +43,7 @@ class Network:
         self.power_of: Callable[[int], Power | None] = lambda replica: None
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
         self.platters = [Platter() for _ in range(REPLICAS)]
+        self.memos = [Memo() for _ in range(REPLICAS)]  # a reboot replaces one
         self.disk_delay_s: Callable[[], float] = lambda: 0.0
         self.nodes: list[Node] = []
         self.relays: list[Any] = []  # these three are for the feature of that name
@@ -109,8 +111,9 @@ class Node:
         nonce = self._network.timeline.random.getrandbits(61)
         disk = SimulatedDisk(self._network.platters[number], self._network.disk_delay_s)
         power, relays = self._network.power_of(number), self._network.relay_addresses
+        log = Log(client, memo=self._network.memos[number])
         self.replica = Replica(
-            cluster, Log(client), peers, self._play, self._clock, nonce, disk, power, relays
+            cluster, log, peers, self._play, self._clock, nonce, disk, power, relays
         )
         self._network.replicas.append(self.replica)
         return self.replica

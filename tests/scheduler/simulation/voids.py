@@ -5,11 +5,12 @@ from contextlib import ExitStack, closing
 from unittest.mock import patch
 
 from hocket.model.planning import Start
-from hocket.scheduler.core import bars, machine
+from hocket.scheduler.core import bars, chores, machine
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.replication import compaction, log_follower
 from hocket.scheduler.replication.log import decode_entry
+from hocket.scheduler.replication.memo import Memo
 from hocket.scheduler.replication.voiding import without_the_void
 from hocket.store import layout
 from tests.scheduler.simulation.checks import Checks
@@ -27,6 +28,7 @@ class VoidChecks(Checks):
     def __init__(self, timeline):
         super().__init__(timeline)
         self.is_buggy = lambda command: False
+        self.is_buggy_chore = None  # a function of its kind, user and subject
         self._last, self._undecided = 0, None
 
     def written(self, put):
@@ -40,7 +42,8 @@ class VoidChecks(Checks):
         self.stands(self._last)
         self.note_written(entry, self._last)
         self._last = entry.position
-        if any(self.is_buggy(proposal.command) for proposal in entry.proposals):
+        may_raise = self.is_buggy_chore and not entry.void
+        if may_raise or any(self.is_buggy(proposal.command) for proposal in entry.proposals):
             self._undecided = entry
         else:
             self.apply_whole(entry)
@@ -52,7 +55,10 @@ class VoidChecks(Checks):
 
 
 class BuggyWorld(World):
-    """A command for which `checks.is_buggy` holds does all its work, and then raises."""
+    """A command for which `checks.is_buggy` holds does all its work, and then raises.
+
+    A chore for which `checks.is_buggy_chore` holds raises as it begins.
+    """
 
     checks_type = VoidChecks
     refusals = (*World.refusals, "impossible")
@@ -65,6 +71,7 @@ class BuggyWorld(World):
         handlers = {kind: self._with_the_bug(it) for kind, it in machine.HANDLERS.items()}
         self._patches.enter_context(patch.dict(machine.HANDLERS, handlers))
         self._patches.enter_context(patch.object(log_follower, "apply", self._apply))
+        self._patches.enter_context(patch.object(chores, "begin", self._buggy(chores.begin)))
 
     def close(self):
         super().close()
@@ -88,6 +95,19 @@ class BuggyWorld(World):
                 raise Planted
 
         return handle
+
+    def _buggy(self, honest):
+        def begin(state, kind, user="", subject=""):
+            honest(state, kind, user, subject)
+            is_buggy = self._replica_applies and self.checks.is_buggy_chore
+            if is_buggy and is_buggy(kind, user, subject) and self.raises_here():
+                raise Planted
+
+        return begin
+
+    def reboot_replica(self, number):
+        self.network.memos[number] = Memo()
+        return self._crash_replica(number)
 
     def _apply(self, state, entry):
         self._replica_applies = entry.position > self.planted_after
@@ -114,6 +134,14 @@ class VoidWorld(BuggyWorld):
         self._is_mended = False
         self._victims = {str(self.random.randrange(1, 30)) for _ in range(3)}
         self.checks.is_buggy = self._is_buggy
+        if seed % 4 >= 2:
+            self.checks.is_buggy_chore = self._is_buggy_chore
+
+    def _is_buggy_chore(self, kind, user, subject):
+        is_hit = kind == "an alarm" and subject.endswith(("1", "5", "8"))
+        is_hit |= kind == "the history's upkeep" and 12 < self.timeline.now_s < 16
+        self.checks.counts["chores that met a bug"] += is_hit
+        return is_hit
 
     def _is_buggy(self, command):
         match command:
@@ -148,6 +176,7 @@ class VoidWorld(BuggyWorld):
             return lambda: self.network.cuts.remove(cut)
 
         faults = [cut_off, cut_off, lambda: self._pause_replica(number), self._fill_store]
+        faults += [lambda: self._crash_replica(number)] * 2 + [lambda: self.reboot_replica(number)]
         undo = self.random.choice(faults)()
         self.loop.call_later(self.random.uniform(0, 4), undo)
 

@@ -4,7 +4,7 @@ Every void costs an election, and most senders try again at once. Few send the v
 what is barred is the command's *source*: that kind of command about that job, server or request.
 After a second void from one party, all its commands of that kind are refused, so that varying a
 request does not help. The bars are in the state, and so outlast leaders and restarts. They end by
-themselves, so a release that mends the bug needs no further step.
+themselves, so a release that mends the bug needs no further step. `chores` are barred too.
 """
 
 from hashlib import blake2b
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Problem
 from hocket.model.planning import Start
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state import commands, voids
 from hocket.scheduler.core.state.commands import Command, Refused
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
@@ -67,22 +67,18 @@ def note(state: State, void: Void) -> None:
     """The leader has given up, so there is an election. A barred server gets no jobs."""
     ledger = state.ledger
     until_s = ledger.uptime_s + BAR_S
-    sources = void.sources or (Source("", "", ""),)
-    new = (Bar(source, void.error, ledger.position - 1, until_s) for source in sources)
+    new = (Bar(source, void.error, ledger.position - 1, until_s) for source in void.sources)
     ledger.bars = (*ledger.bars, *new)[-MOST_BARS:]
     ledger.voids += 1
     ledger.leader = ledger.successor = None
-    for number in (it.reporter for it in sources if it.reporter is not None):
+    for number in (it.reporter for it in void.sources if it.reporter is not None):
         why = "set aside, because its report met a bug of Hocket's"
         server = replace(state.servers[number], set_aside=why, set_aside_until_s=until_s)
         state.put_server(number, server)
 
 
 def in_force(state: State, kind: str | None = None) -> list[Bar]:
-    bars, now_s = state.ledger.bars, state.ledger.uptime_s
-    if not bars or bars[-1].until_s <= now_s:
-        return []
-    return [bar for bar in bars if bar.until_s > now_s and kind in (None, bar.source.kind)]
+    return voids.in_force(state.ledger.bars, state.ledger.uptime_s, kind)
 
 
 def check(state: State, command: Command) -> None:
@@ -116,4 +112,4 @@ def in_words(state: State, bar: Bar) -> str:
     whose = " of ".join(filter(None, dict.fromkeys([subject, party])))
     what += f", in {kind}" * bool(kind) + f" ({whose})" * bool(whose)
     left_s = bar.until_s - state.ledger.uptime_s
-    return f"{what}, which is refused for {words.duration(left_s)} more" if left_s > 0 else what
+    return f"{what}, which is barred for {words.duration(left_s)} more" if left_s > 0 else what

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
-from hocket.scheduler.core import backlog, bars
+from hocket.scheduler.core import backlog, bars, chores
 from hocket.scheduler.core.attempts import (
     backoff,
     bad_links,
@@ -170,41 +170,34 @@ HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
 
 
 def _ring_alarms(state: State) -> None:
+    if not (state.alarms and state.alarms[0][0] <= state.ledger.uptime_s):
+        return
+    barred, put_off = chores.Barred(state, "an alarm"), []
     while state.alarms and state.alarms[0][0] <= state.ledger.uptime_s:
-        due_s, job_id = heapq.heappop(state.alarms)
+        due_s, job_id = alarm = heapq.heappop(state.alarms)
         while (job := state.jobs.get(job_id)) and job.alarm_s == due_s:  # it may have two
+            if barred.has(job.user, subject := f"job {job_id}"):
+                put_off.append(alarm)
+                break
+            chores.begin(state, "an alarm", job.user, subject)
             if job.claim:
                 validator.settle_claim(state, job)
             else:
                 (stop_proposals.end_pause if job.is_placed else backoff.expire)(state, job)
+    for alarm in put_off:
+        heapq.heappush(state.alarms, alarm)
 
 
 def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes()
-    resources.note_former_sizes(state)
-    measuring.note_entry(state, entry)
-    downtime.note_entry(state, entry)
-    if is_election := entry.epoch != ledger.epoch:
-        ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
-        ledger.generation += 1
-        changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
-    save_advice.count_time(state, entry.uptime_s)
-    ledger.position, ledger.uptime_s = entry.position, entry.uptime_s
-    if has_clock_moved := abs(ledger.date_s - entry.at_s) > DATE_SLACK_S:
-        history.read_before_a_gap(state, entry.at_s)
-        ledger.origin_s = entry.at_s - entry.uptime_s
-    ledger.at_s = entry.at_s
-    upkeep.advance(state, has_clock_moved, entry)
-    ledger.fair_share.count(ledger.uptime_s)
-    history.read_usage(state)
-    _ring_alarms(state)
-    bad_servers.try_again(state)
-    bad_links.try_again(state)
-    backlog.work(state, is_election)
-    _follow_up(state)
-    if entry.void:
+    is_election = entry.epoch != ledger.epoch
+    _count_time(state, entry, is_election)
+    if entry.void:  # it does no more, since it cannot be voided itself
+        ledger.at_s = entry.at_s
         bars.note(state, entry.void)
+        return changes
+    _do_chores(state, entry, is_election)
     changes.unasked = changes.records
     for proposal in entry.proposals:
         changes.suspects = (proposal,)
@@ -221,21 +214,60 @@ def apply(state: State, entry: Entry) -> Changes:
         if ledger.agenda or changes.claimed or changes.parts:
             _follow_up(state)
     changes.suspects = entry.proposals
+    chores.suspect_all(state)
     if resources.note_growth(state):
         _follow_up(state)
     ledger.recovery.quotas_in_doubt = (
         state.quotas_in_doubt
     )  # a server that is added later runs nothing
     resources.judge_sizes(state)
-    history.expire(state)
-    readings.prepare(state)
+    changes.suspects = ()
+    if chores.may_do(state, "the history's upkeep"):
+        history.expire(state)
+        readings.prepare(state)
+    changes.suspects, changes.suspect_chores = entry.proposals, []
     return changes
+
+
+def _count_time(state: State, entry: Entry, is_election: bool) -> None:
+    ledger, changes = state.ledger, state.changes
+    resources.note_former_sizes(state)
+    measuring.note_entry(state, entry)
+    downtime.note_entry(state, entry)
+    if is_election:
+        ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
+        ledger.generation += 1
+        changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
+    save_advice.count_time(state, entry.uptime_s)
+    ledger.position, ledger.uptime_s = entry.position, entry.uptime_s
+
+
+def _do_chores(state: State, entry: Entry, is_election: bool) -> None:
+    ledger = state.ledger
+    if has_clock_moved := abs(ledger.date_s - entry.at_s) > DATE_SLACK_S:
+        if chores.may_do(state, "the count of usage"):
+            history.read_before_a_gap(state, entry.at_s)
+        ledger.origin_s = entry.at_s - entry.uptime_s
+    ledger.at_s = entry.at_s
+    if chores.may_do(state, "the calendar's upkeep"):
+        upkeep.advance(state, has_clock_moved, entry)
+    if chores.may_do(state, "the count of usage"):
+        ledger.fair_share.count(ledger.uptime_s)
+        history.read_usage(state)
+    if chores.may_do(state, "an alarm"):
+        _ring_alarms(state)
+    if chores.may_do(state, "the end of a pause"):
+        bad_servers.try_again(state)
+        bad_links.try_again(state)
+    backlog.work(state, is_election)
+    _follow_up(state)
 
 
 def _follow_up(state: State) -> None:
     """A claim that is met starts a job, which may put its array on the agenda."""
     agenda.work(state)
     while state.changes.claimed or state.changes.parts:
+        chores.suspect_all(state)
         validator.settle_claims(state)
         sets.settle(state)
         agenda.work(state)

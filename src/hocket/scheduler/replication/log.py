@@ -27,6 +27,7 @@ from hocket.scheduler.core.state import sealing
 from hocket.scheduler.core.state.commands import Agreeing, Entry
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.loading import Loading, opened
+from hocket.scheduler.replication.memo import Memo
 from hocket.scheduler.replication.voiding import Appliers
 from hocket.scheduler.upgrade import old_release
 from hocket.scheduler.upgrade.old_release import is_earlier_entry as is_earlier_entry
@@ -125,11 +126,14 @@ def _is_earlier(stored: list[Item]) -> bool:
 class Log:
     """The log's operations on the store. Any call may raise `OutcomeUnknown`."""
 
-    def __init__(self, store: Keys, site_keys: sealing.Keys = sealing.PUBLIC_KEYS) -> None:
+    def __init__(
+        self, store: Keys, site_keys: sealing.Keys = sealing.PUBLIC_KEYS, memo: Memo | None = None
+    ) -> None:
         """`site_keys` seal what an earlier release left in the clear."""
         self._site_keys = site_keys
         self._store = store
-        self._appliers = Appliers(lambda guards, writes: store.transact(guards, writes))
+        self.memo = memo or Memo()
+        self._appliers = Appliers(lambda guards, writes: store.transact(guards, writes), self.memo)
         self._writer = b""  # the name of the last draft that was begun here
         self.upgraded_at = 0  # the last position that an earlier release has replayed for it
         # It is given the position and the stored chunks of a snapshot that is about to be loaded.
@@ -151,7 +155,7 @@ class Log:
 
     async def join_appliers(self, last: Entry) -> bool:
         """Whether this process may apply the last entry. See `voiding`."""
-        return await self._appliers.join(head_value(last.epoch, last.position))
+        return await self._appliers.join(last.epoch, last.position)
 
     async def leave_appliers(self, void: Entry) -> None:
         """Of the last entry, which raised here. If no other is left, this one voids it."""

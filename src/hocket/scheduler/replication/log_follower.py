@@ -283,6 +283,7 @@ class LogFollower:
             logger.exception("Answering nothing from now on: %s.", self.failure)
             self._void = voiding.void_of(entry, self.state, error) if may_be_voided else None
             raise _Halted from error
+        self._log.memo.note_applied(entry.epoch, entry.position)
         stands()
         size_bytes = own_bytes + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
         used_s = self.thread_s() - began_s

@@ -9,11 +9,12 @@ still stopping, and its task's row is as it was.
 While thousands of servers are claimed or starting tasks, booking waits, for `WAIT_S` at most.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from msgspec.structs import replace
 
+from hocket.scheduler.core import chores
 from hocket.scheduler.core.attempts import measuring, tasks
 from hocket.scheduler.core.state.commands import TaskReport
 from hocket.scheduler.core.state.job import Job
@@ -65,7 +66,23 @@ def _depart(state: State, job: Job, told: Report, held_s: float, loss: float) ->
 
 
 def are_due(state: State) -> bool:
-    return any(_is_due(state, due_s) for due_s in islice(state.ledger.departures.values(), 1))
+    return any(_is_due(state, due_s) for _, due_s in islice(_in_line(state), 1))
+
+
+def await_a_start(state: State) -> bool:
+    return any(not _is_due(state, due_s) for _, due_s in islice(_in_line(state), 1))
+
+
+def _in_line(state: State) -> Iterator[tuple[int, float]]:
+    """The servers whose bookings are not barred, each with when it is due."""
+    waiting = iter(state.ledger.departures.items())
+    if not (state.ledger.bars and (barred := chores.Barred(state, "the booking of an end"))):
+        return waiting
+    return (it for it in waiting if not barred.has(*_whose(state, it[0])))
+
+
+def _whose(state: State, number: int) -> tuple[str, str]:
+    return state.jobs[state.servers[number].departed[0].task.job].user, state.server_name(number)
 
 
 def _is_due(state: State, due_s: float) -> bool:
@@ -75,10 +92,11 @@ def _is_due(state: State, due_s: float) -> bool:
 
 def book_some(state: State) -> None:
     left = BOOKED_AN_ENTRY
-    for number, due_s in list(islice(state.ledger.departures.items(), left)):
+    for number, due_s in list(islice(_in_line(state), left)):
         if left <= 0 or not _is_due(state, due_s):
             return
         left -= len(state.servers[number].departed)
+        chores.begin(state, "the booking of an end", *_whose(state, number))
         book(state, [number])
 
 

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.plan import Placement
 from hocket.model.planning import Start
+from hocket.scheduler.core import chores
 from hocket.scheduler.core.attempts import backoff, tasks, vacating
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.job import Claim, Job
@@ -74,10 +75,20 @@ def tell_borrowers(state: State, owner: str, placement: Placement, untold: int) 
     return untold
 
 
+def yet_to_tell(state: State) -> list[tuple[Claim, str]]:
+    """The claims whose evictions go on, with their owners."""
+    if not state.evicting:
+        return []
+    barred, owners = chores.Barred(state, "an eviction"), (state.jobs[it] for it in state.evicting)
+    return [
+        (it.claim, it.id) for it in owners if it.claim and not barred.has(it.user, f"job {it.id}")
+    ]
+
+
 def go_on_evicting(state: State) -> None:
     """Small claims go first, so that none waits for a wide one."""
-    claims = [(claim, name) for name in state.evicting if (claim := state.jobs[name].claim)]
-    for claim, name in sorted(claims, key=lambda each: (each[0].untold, each[1])):
+    for claim, name in sorted(yet_to_tell(state), key=lambda each: (each[0].untold, each[1])):
+        chores.begin(state, "an eviction", state.jobs[name].user, f"job {name}")
         untold = tell_borrowers(state, name, claim.placement, claim.untold)
         state.changes.side_effects += claim.untold - untold
         if untold == claim.untold:

@@ -5,6 +5,7 @@ the jobs and arrays that need a follow-up are listed in the ledger, and each ent
 for a while. Users take turns. Usually the entry that made the work also finishes it.
 """
 
+from hocket.scheduler.core import chores
 from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.jobs import admission, arrays, dependencies, revocations
 from hocket.scheduler.core.state.job import Job
@@ -18,9 +19,14 @@ def work(state: State) -> None:
     ledger = state.ledger
     position, steps = state.agenda_steps
     steps = steps if position == ledger.position else 0
-    while ledger.agenda and steps < STEPS_AN_ENTRY:
-        own = ledger.agenda.pop(user := next(iter(ledger.agenda)))
-        job = state.jobs.get(own.popitem()[0])
+    while ledger.agenda and steps < STEPS_AN_ENTRY and (turn := next_turn(state)):
+        user, name = turn
+        chores.begin(state, "a follow-up", user, f"job {name}")
+        own, job = ledger.agenda.pop(user), state.jobs.get(name)
+        if name == next(reversed(own)):
+            own.popitem()  # which leaves no hole for the next turn to pass
+        else:
+            del own[name]
         if own:
             ledger.agenda[user] = own
         before = state.changes.side_effects
@@ -33,6 +39,17 @@ def work(state: State) -> None:
         state.changes.side_effects += 1
         steps += state.changes.side_effects - before
     state.agenda_steps = ledger.position, steps
+
+
+def next_turn(state: State) -> tuple[str, str] | None:
+    """The first user's last job, of those that are not barred."""
+    barred = state.ledger.bars and chores.Barred(state, "a follow-up")
+    for user, own in state.ledger.agenda.items():
+        if not (barred and barred.has(user, "")):
+            for name in reversed(own):
+                if not (barred and barred.has(user, f"job {name}")):
+                    return user, name
+    return None
 
 
 def _advance(state: State, job: Job) -> bool:

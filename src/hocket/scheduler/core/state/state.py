@@ -27,6 +27,7 @@ from hocket.scheduler.core.state.logins import Logins
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack, pool_in
 from hocket.scheduler.core.state.scripts import Scripts, name_in
 from hocket.scheduler.core.state.server import Server, Task
+from hocket.scheduler.core.state.voids import Source
 
 HISTORY_EVENTS = 40
 FREE_EVENTS = 5  # of a job's history; any more count towards its size
@@ -60,6 +61,8 @@ class Changes:
     parts: dict[str, None] = field(default_factory=dict)  # of sets, that await a look
     side_effects: int = 0  # about how many jobs it changed that no command named
     suspects: tuple[Proposal, ...] = ()  # that are to blame, if it raises now
+    chores: list[Source] = field(default_factory=list)  # that it has begun
+    suspect_chores: list[Source] = field(default_factory=list)  # if there are no `suspects`
     unasked: int = 0  # of `records`, those that the entry changed before its first command
 
     @property
