@@ -1,12 +1,12 @@
-"""A chore that raises is put off, and everybody else's go on. See `core.chores`."""
+"""A chore that raises is put off, and everybody else's go on. See `state.chores`."""
 
 import pytest
 
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import backlog, bars, chores, machine
+from hocket.scheduler.core import backlog, bars, machine
 from hocket.scheduler.core.attempts import backoff, departures, loans, validator
 from hocket.scheduler.core.jobs import agenda, dependencies
-from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state import chores, commands, snapshot
 from hocket.scheduler.replication.voiding import void_of
 from tests.scheduler.core.lent_site import ENDED, GRACE_S, LENT_S, LentSite
 from tests.scheduler.invariants import contents, loaded, validate

@@ -5,8 +5,8 @@ from contextlib import ExitStack, closing
 from unittest.mock import patch
 
 from hocket.model.planning import Start
-from hocket.scheduler.core import bars, chores, machine
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core import bars, machine
+from hocket.scheduler.core.state import chores, commands
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.replication import compaction, log_follower
 from hocket.scheduler.replication.log import decode_entry

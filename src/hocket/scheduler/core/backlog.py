@@ -4,10 +4,10 @@ What is left is recorded in the state, so a new leader goes on where the last on
 due, the leader appends entries without a pause.
 """
 
-from hocket.scheduler.core import chores
 from hocket.scheduler.core.attempts import departures, loans, turns
 from hocket.scheduler.core.calendar import loan_review
 from hocket.scheduler.core.jobs import agenda
+from hocket.scheduler.core.state import chores
 from hocket.scheduler.core.state.state import State, Tally
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
-from hocket.scheduler.core import backlog, bars, chores
+from hocket.scheduler.core import backlog, bars
 from hocket.scheduler.core.attempts import (
     backoff,
     bad_links,
@@ -52,7 +52,7 @@ from hocket.scheduler.core.servers import (
     presence,
     replaced_machines,
 )
-from hocket.scheduler.core.state import audit, commands, pools
+from hocket.scheduler.core.state import audit, chores, commands, pools
 from hocket.scheduler.core.state.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state.state import Changes, State
 

@@ -39,7 +39,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core import bars, chores
+from hocket.scheduler.core import bars
+from hocket.scheduler.core.state import chores
 from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.core.state.voids import Void

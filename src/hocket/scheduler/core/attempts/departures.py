@@ -14,8 +14,8 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core import chores
 from hocket.scheduler.core.attempts import measuring, tasks
+from hocket.scheduler.core.state import chores
 from hocket.scheduler.core.state.commands import TaskReport
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Departure, Task

@@ -19,9 +19,8 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.plan import Placement
 from hocket.model.planning import Start
-from hocket.scheduler.core import chores
 from hocket.scheduler.core.attempts import backoff, tasks, vacating
-from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state import chores, elements
 from hocket.scheduler.core.state.job import Claim, Job
 from hocket.scheduler.core.state.leaving import Cause
 from hocket.scheduler.core.state.state import State

@@ -5,9 +5,9 @@ the jobs and arrays that need a follow-up are listed in the ledger, and each ent
 for a while. Users take turns. Usually the entry that made the work also finishes it.
 """
 
-from hocket.scheduler.core import chores
 from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.jobs import admission, arrays, dependencies, revocations
+from hocket.scheduler.core.state import chores
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 

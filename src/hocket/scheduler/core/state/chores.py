@@ -1,7 +1,7 @@
 """Chores: the work that an entry does unasked, because time has passed or earlier work is left.
 
 No command is to blame if a chore raises. So each says beforehand what it is about, and that is
-barred if the entry is voided: see `bars`. A barred chore is put off, and stays due. The chore of
+barred if the entry is voided: see `core.bars`. A barred chore is put off, and stays due. That of
 one job or server is barred alone, and after a second void so are all of its kind for that user.
 """
 
