@@ -13,7 +13,6 @@ from hocket.scheduler.api import server_views
 from hocket.scheduler.core.attempts import bad_servers
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 
 PAIR = JobSpec(("true",), accelerators=16, stoppable=True, checkpoint="/saved", recipe="r")
@@ -194,7 +193,6 @@ def test_a_replacement_that_turns_slow_later_is_left_too(site):
     assert is_asked(site, job) and avoided(site) == {1, 2}
 
 
-@known_bug("slow servers would look the same")
 def test_a_rank_that_turns_slow_late_on_every_server_is_left_there_in_the_end(site):
     job = site.run(PAIR, 0, 1)
     for spare in range(2, 8):
@@ -202,8 +200,7 @@ def test_a_rank_that_turns_slow_late_on_every_server_is_left_there_in_the_end(si
         lag(site, job, 1)
         if is_asked(site, job):
             resume(site, job, 0, spare)
-    with the_bug():
-        assert site.state.jobs[job].placement.servers != (0, 7)
+    assert site.state.jobs[job].placement.servers == (0, 4)
 
 
 def test_a_job_that_cannot_move_blames_only_a_server_that_turned_slow(site):

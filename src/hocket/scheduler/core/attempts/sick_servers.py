@@ -6,7 +6,8 @@ check is more likely at fault than they are, and no job is moved.
 A job can make any of its servers a straggler. So only its user's jobs avoid that server, until a
 second user's job finds it slow too. Then it is set aside, as in `bad_servers`. If the same node
 rank of a recipe lags on another server from its start, the job's own code is the cause: the first
-server is put back, and that lag is not acted on again.
+server is put back, and that lag is not acted on again. So it is if one job's rank has turned slow
+on `SLOW_ON_SERVERS` in a row, and does on yet another.
 """
 
 from collections.abc import Iterator
@@ -25,6 +26,7 @@ from hocket.scheduler.core.state.state import State
 
 MOST_UNREADY = 0.1  # of a pool's servers
 FEW = 2  # servers, which are never too many
+SLOW_ON_SERVERS = 3
 MUCH_WORSE = 1.25  # times the compute of a rank that lags by its own code
 MOVE_S = 300.0  # about what a move costs each of a job's servers
 
@@ -65,7 +67,9 @@ def leave_slow(state: State, command: LeaveSlowServer) -> None:
         return
     job = state.jobs[command.job]
     number, known = job.placement.servers[command.node_rank], _lag_of(state, job)
-    lag = Lag(command.node_rank, number, command.slower_by)
+    lag = Lag(command.node_rank, number, command.slower_by, job=job.id)
+    if known and (known.job, known.node_rank) == (job.id, lag.node_rank):
+        lag = replace(lag, servers=known.servers + (known.server != number))
     if known and _follows_the_job(known, job, command):
         recipes.put(state.ledger.lags, job.user, job.recipe, replace(lag, is_own=True))
         _put_back(state, known.server, job)
@@ -168,7 +172,8 @@ def _lag_of(state: State, job: Job) -> Lag | None:
 def _follows_the_job(known: Lag, job: Job, command: LeaveSlowServer) -> bool:
     is_elsewhere = known.server != job.placement.servers[command.node_rank]
     is_alike = 1 + command.slower_by < MUCH_WORSE * (1 + known.slower_by)
-    is_proven = known.is_own or (command.from_the_start and is_elsewhere)
+    is_habit = known.job == job.id and known.servers >= SLOW_ON_SERVERS
+    is_proven = known.is_own or ((command.from_the_start or is_habit) and is_elsewhere)
     return known.node_rank == command.node_rank and is_alike and is_proven
 
 

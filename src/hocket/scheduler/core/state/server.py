@@ -75,6 +75,8 @@ class Lag(Struct, frozen=True, array_like=True, gc=False):
     server: int
     slower_by: float
     is_own: bool = False  # it follows the job from server to server
+    job: str = ""
+    servers: int = 1  # in a row, on which this rank of that job has lagged
 
 
 class Slowness(Struct, frozen=True, array_like=True, gc=False):
