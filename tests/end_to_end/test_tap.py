@@ -18,7 +18,6 @@ from hocket.model.spec import JobSpec
 from hocket.model.tap_api import TapTrial
 from tests.gate.nccl import programs
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = pytest.mark.xdist_group("tap on a lab")
 
@@ -87,11 +86,9 @@ def test_the_steps_of_a_batch_script_are_tapped_on_every_server(client, capsys, 
     assert lines == [f"taps=1 path={'/own:' * ('own' in options)}{LIBRARY.parent}"] * 2
 
 
-@known_bug("the tap's folder takes the place of a path that was unset")
 def test_a_script_s_default_for_an_unset_path_is_kept(client, capsys):
     printed = output(client, submit(capsys, "--", "sh", "-c", "echo ${LD_LIBRARY_PATH:-/default}"))
-    with the_bug():
-        assert "/default" in printed
+    assert "/default" in printed
 
 
 def test_a_job_that_a_tapped_one_submits_inherits_nothing_of_the_tap(client, capsys):
