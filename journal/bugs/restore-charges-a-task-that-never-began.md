@@ -1,6 +1,6 @@
 # A restore charged for a task that never began
 
-**How it showed.** Jobs that the backup had in their prologs were charged about 4 s each, and had never run. An outside check once saw a restore raise a charge from 2.0 to 4.1 s, which is probably the same. An independent test of restores found it.
+**How it showed.** Jobs that the backup had in their prologs were charged about 4 s each, and had never run. An outside check once saw a restore raise a charge from 2.0 to 4.1 s, and its logs show the same cause. An independent test of restores found it.
 
 **The cause.** A restore ends every standby, since the attempt may have begun. A task that no server then knew was charged from its placement.
 

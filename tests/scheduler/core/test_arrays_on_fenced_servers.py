@@ -1,5 +1,6 @@
 """After a restore, a fenced server that returns tells the ends of an array's elements too."""
 
+import pytest
 from msgspec.structs import replace
 
 from hocket.model.spec import JobSpec
@@ -45,3 +46,23 @@ def test_an_element_that_nobody_tells_of_is_held_until_the_fenced_server_is_remo
     assert elements.shown(site.state, f"{array}_1").state == "held"
     site.do(commands.RemoveServer(1))
     assert site.state_of(array) == "cancelled"
+
+
+@pytest.mark.parametrize("command", [commands.Cancel, commands.Release])
+def test_its_user_pays_once_for_an_element_that_is_told_of_too_late(command):
+    site = Site()
+    array = site.start(replace(ONE, array="0-2%1"))
+    backup = site.back_up()
+    for index in 0, 1:
+        site.launch(f"{array}_{index}", index)
+        site.wait(100)
+        site.end(f"{array}_{index}")
+    site.reboot(1)
+    site.restore(backup, away=[1])
+    site.fence(1)
+    assert f"{array}_1" not in site.state.jobs and site.charged_s() == 800
+    site.do(command(array, "admin"))
+    site.hear(1)
+    site.reboot(1)
+    site.settle()
+    assert site.charged_s() == 1600

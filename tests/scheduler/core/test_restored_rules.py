@@ -119,3 +119,43 @@ def test_no_job_comes_back_into_a_pool_that_it_does_not_fit(keeps_marks):
         site.do(add)
     site.settle()
     assert site.state_of(job) == "succeeded" if keeps_marks else job not in site.state.jobs
+
+
+@pytest.mark.parametrize("is_in_the_backup", [False, True])
+def test_it_comes_back_once_its_server_is_moved_to_the_right_pool(is_in_the_backup):
+    site = Site()
+    site.do(commands.SetPool("cpu", PoolSettings(accelerators_per_server=0)))
+    backup, job = site.back_up(), site.submit(ONE)
+    backup = site.back_up() if is_in_the_backup else backup
+    site.do(add := commands.AddServer(NewServer("fresh", rack=1)))
+    site.boot(4)
+    site.settle()
+    site.launch(job, 4)
+    site.wait(100)
+    site.end(job)
+    site.restore(backup, keeps_marks=False)
+    site.do(commands.AddServer(NewServer("fresh", rack=1, pool="cpu")))
+    site.settle()
+    assert "another pool" in site.state.servers[4].drained
+    site.do(commands.RemoveServer(4), add)
+    site.agents[5] = site.agents.pop(4)
+    site.reboot(5)
+    site.settle()
+    assert (site.state_of(job), site.charged_s()) == ("succeeded", 800)
+    assert site.state.servers[5].usable
+
+
+@pytest.mark.parametrize("is_settled", [False, True])
+def test_a_new_server_is_not_awaited_once_the_restore_is_settled(is_settled):
+    site = Site()
+    site.restore(site.back_up())
+    site.do(commands.TrustMachines(), *[commands.TrustKeys()] * is_settled)
+    site.do(commands.AddServer(NewServer("fresh", rack=1)))
+    assert site.state.awaits_a_server() != is_settled
+
+
+def test_the_audit_log_has_each_revocation_once():
+    site = Site()
+    site.do(*[commands.Revoke({"user-eve": 5, "server-count": 4, "server-3-pool": 1})] * 2)
+    (change,) = site.state.ledger.history.changes
+    assert change.answer == "Earlier credentials of user-eve are void."

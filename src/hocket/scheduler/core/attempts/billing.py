@@ -12,6 +12,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.spent import Booking, Payer, Spent
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.tickets import Ticket
 
 BOOKINGS_KEPT = 6  # in each ticket
 
@@ -68,6 +69,17 @@ def book_earlier(
         since_s = max(job.submitted_s, by_s - due_s / (job.accelerators or job.cores))
         job = _book_forgotten(state, job, due_s, since_s, by_s)
     return job.with_totals(bookings=bookings, unrecorded=())  # that total may have their records
+
+
+def count_earlier_evictions(state: State, job: Job, ticket: Ticket) -> Job:
+    """Those that a restore forgot. They are dated by the placement that followed them."""
+    totals, payer = job.totals, payer_of(state, job)
+    if ticket.evictions <= totals.evictions:
+        return job
+    lost_s = max(0.0, ticket.evicted_s - totals.evicted_s)
+    more = Spent(evictions=ticket.evictions - totals.evictions, evicted_s=lost_s)
+    _charge(state, payer, more, ticket.placed_s, ticket.placed_s)
+    return job.with_totals(evictions=ticket.evictions, evicted_s=totals.evicted_s + lost_s)
 
 
 def note_estimate(state: State, job: Job, began_s: float, was_s: float, is_s: float) -> None:

@@ -4,6 +4,7 @@ Such an attempt is never adopted. It costs what its servers tell, before that or
 fenced server may tell long after the job has left the state, so the ledger keeps what was paid.
 """
 
+from hocket.model.arrays import split_id
 from hocket.scheduler.core.attempts import billing, run_records
 from hocket.scheduler.core.attempts.measuring import MOST_UNDATED_S
 from hocket.scheduler.core.state.job import Job
@@ -34,16 +35,30 @@ def close(state: State, job: Job) -> Job:
         if found:
             closed.known = max(job.attempt, found.ticket.attempt - 1)
             closed.paid.update(_key(found.ticket.attempt, number) for number in found.sightings)
-        ledger.recovery.closed.setdefault(job.id, closed)
-        if len(ledger.recovery.closed) > MOST_CLOSED:
-            del ledger.recovery.closed[next(iter(ledger.recovery.closed))]
+        _keep(state, job.id, closed)
     if found or job.recovered.told is not None:
         return job.with_recovered(found=None, told=None)
     return job
 
 
+def close_unmade(state: State, array: Job) -> None:
+    """Likewise for the elements that a restore holds, and that have no records."""
+    if state.fenced and array.progress.doubt:
+        last, unmade = 1000 * state.ledger.restored_s, array.progress.unmade
+        _keep(state, array.id, ClosedJob(billing.payer_of(state, array), 0, last, set(), unmade))
+
+
+def _keep(state: State, job_id: str, closed: ClosedJob) -> None:
+    (known := state.ledger.recovery.closed).setdefault(job_id, closed)
+    if len(known) > MOST_CLOSED:
+        del known[next(iter(known))]
+
+
 def note(state: State, ticket: Ticket, sighting: Sighting) -> None:
-    closed, key = state.ledger.recovery.closed.get(ticket.job), _key(ticket.attempt, ticket.server)
+    known, key = state.ledger.recovery.closed, _key(ticket.attempt, ticket.server)
+    closed, (name, index) = known.get(ticket.job), split_id(ticket.job)
+    if index is not None and (whole := known.get(name)) and index in (whole.elements or ()):
+        closed, key = whole, f"{index} {key}"
     if not closed or closed.payer.holder[2] != ticket.user:
         return
     if closed.known < ticket.attempt <= closed.last and key not in closed.paid:

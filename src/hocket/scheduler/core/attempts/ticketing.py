@@ -42,6 +42,8 @@ def ticket_of(job: Job, task: Task) -> Ticket:
         queue_dates.before_its_attempt_s(job),
         totals.consumed_before,
         attempt.tap or ("none" if attempt.width > 1 else None),
+        totals.evictions,
+        totals.evicted_s,
     )
 
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
-from hocket.scheduler.core.attempts import doubts, holds, lifecycle
+from hocket.scheduler.core.attempts import doubts, holds, late_tickets, lifecycle
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.array_index import turn, waits_for_a_place
 from hocket.scheduler.core.state.array_progress import Dropped
@@ -103,6 +103,7 @@ def recorded(state: State, job_id: str) -> Job | None:
 def drop_unmade(state: State, array: Job, reason: str) -> Job:
     """Cancels the elements that have no record, which then never get one."""
     if (unmade := array.progress.unmade).count:
+        late_tickets.close_unmade(state, array)
         dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason, array.terms)
         progress = replace(array.progress, unmade=Indices(), dropped=dropped, doubt="")
         array = replace(array, array=progress.with_ended("cancelled", unmade.count))

@@ -1,11 +1,14 @@
 """What becomes of a user's jobs when `rights` are taken away or given back."""
 
+from hocket.model import words
 from hocket.scheduler.core.attempts import holds, tasks
 from hocket.scheduler.core.servers import replaced_machines
-from hocket.scheduler.core.state import rights
+from hocket.scheduler.core.state import audit, rights
 from hocket.scheduler.core.state.commands import Revoke
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+
+MOST_NAMED = 20
 
 
 def revoke(state: State, command: Revoke) -> None:
@@ -13,6 +16,9 @@ def revoke(state: State, command: Revoke) -> None:
     if news := {name: ms for name, ms in command.revoked_ms.items() if ms > known.get(name, -1)}:
         state.ledger.revoked_ms = known | news  # a new one, by which replicas see the change
     replaced_machines.note_marks(state, news)
+    if revoked := [it for it in news if not replaced_machines.is_a_mark(it)]:
+        what = f"Earlier credentials of {words.listing(revoked, MOST_NAMED)} are void."
+        audit.add(state, "", "", what)
     identities = (identity.partition("-") for identity in news)
     rights.review(state, (name for role, _, name in identities if role in ("user", "operator")))
 

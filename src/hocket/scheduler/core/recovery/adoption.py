@@ -39,7 +39,7 @@ from hocket.scheduler.core.attempts import (
 )
 from hocket.scheduler.core.attempts.transitions import judge, move
 from hocket.scheduler.core.recovery import revival
-from hocket.scheduler.core.servers import operations, presence
+from hocket.scheduler.core.servers import operations, presence, replaced_machines
 from hocket.scheduler.core.state import parts
 from hocket.scheduler.core.state.attempt import StopOrder
 from hocket.scheduler.core.state.commands import PartialRelease
@@ -69,9 +69,8 @@ def note_found(state: State, job: Job, ticket: Ticket, sighting: Sighting, gap: 
         _end_the_earlier(state, job)
     if (job := state.jobs[job.id]).is_finished:
         return
-    state.put_job(
-        billing.book_earlier(state, job, ticket.charged_s, ticket.bookings, ticket.placed_s)
-    )
+    job = billing.book_earlier(state, job, ticket.charged_s, ticket.bookings, ticket.placed_s)
+    state.put_job(billing.count_earlier_evictions(state, job, ticket))
     if is_news or found.awaits == ticket.server:
         _try(state, job.id)
 
@@ -190,6 +189,9 @@ def _try(state: State, job_id: str) -> None:
         _adopt(state, job.with_recovered(found=None), found, placement)
     else:
         state.put_job(job.with_recovered(found=None))
+        for number in placement.servers:
+            if state.ledger.cluster.pool_of(number) != state.ledger.cluster.pool(job.spec.pool):
+                replaced_machines.note_misfit(state, number)
 
 
 def _awaited(state: State, job: Job, found: Found, placement: Placement) -> int | None:

@@ -111,6 +111,7 @@ def _release_elements(
 
 def _free_unmade(state: State, array: Job, command: commands.Release) -> None:
     """They inherit the terms of their one run from their array."""
+    late_tickets.close_unmade(state, array)
     array = replace(array, array=replace(array.progress, doubt=""))
     array = _for_one_run(state, _with_terms(state, array, command.accelerators))
     state.follow_up(array := state.put_job(replace(array, restored=state.jobs[array.id].restored)))

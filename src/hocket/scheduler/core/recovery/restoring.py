@@ -44,7 +44,7 @@ def begin_again(state: State, command: Restored) -> None:
     recovery.skipped += ((ledger.next_job, beyond),)
     ledger.next_job = ledger.first_version = beyond
     if not state.quotas_in_doubt:  # or the backup itself had servers to hear from
-        recovery.gap = gap
+        recovery.gap, recovery.first_added = gap, len(state.servers)
     recovery.at_s, recovery.uptime_s = command.at_s, ledger.uptime_s
     recovery.quotas_in_doubt = recovery.keys_in_doubt = True
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off

@@ -11,6 +11,7 @@ from hocket.model.api import STATES_NAMED
 from hocket.model.arrays import parse_array, split_id
 from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import admission, arrays
+from hocket.scheduler.core.servers import replaced_machines
 from hocket.scheduler.core.state import elements, scripts
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.job import Backoff, Issued, Job, Recovered
@@ -34,6 +35,7 @@ def revive(state: State, ticket: Ticket, gap: Gap) -> Job | None:
     if not _fits_its_pool(state, ticket):
         why = f"{state.server_name(ticket.server)} is now in a pool that it does not fit"
         state.changes.notes.append(f"Job {name} cannot come back, since {why}.")
+        replaced_machines.note_misfit(state, ticket.server)
         return None
     ledger.recovery.note_revived(int(name))
     account = ledger.accounts.setdefault(ticket.user, Account())

@@ -87,6 +87,10 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     pool = pools.named(cluster, new.pool)
     replaced_machines.check_addition(state, pool.name)
     pool_numbers = (*(cluster.pool_numbers or [0] * cluster.servers), cluster.pools.index(pool))
+    is_first, recovery = pool_numbers.count(pool_numbers[-1]) == 1, state.ledger.recovery
+    if is_mended := former is not None and former in recovery.misplaced:  # so its jobs come back
+        recovery.misplaced = tuple(n for n in recovery.misplaced if n != former)
+        pool_numbers = tuple(pool_numbers[-1 if n == former else n] for n in range(len(names) + 1))
     grown = replace(grown, rack_of=(*cluster.rack_of, new.rack), server_names=(*names, new.name))
     layout.renumber(state, grown.with_pools(cluster.pools, pool_numbers))
     # A restore may have forgotten this server, along with the jobs that run on it.
@@ -95,8 +99,10 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     )
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
     inherited = forgotten + power_orders.of_rack(state, new.rack)
-    added = Server(gap=state.ledger.recovery.gap, power_orders=inherited, former=former)
-    if pool_numbers.count(pool_numbers[-1]) == 1:  # its pool has had no planner
+    is_settled = not (recovery.keys_in_doubt or state.awaits_a_server())
+    gap = recovery.gap and replace(recovery.gap, is_awaited=not is_settled)
+    added = Server(gap=gap, power_orders=inherited, former=former)
+    if is_first or is_mended:  # its pool has had no planner, or that lacks the old number
         state.ledger.generation += 1
     state.put_server(cluster.servers, added)
     replaced_machines.note_addition(state, pool.name)

@@ -12,12 +12,15 @@ does not match its mark is *superseded*, and releases and cancellations wait for
 A removal leaves a mark too. So a server that was removed and added again since the backup can be
 added once more, though its old number will never report. And the number of servers is a mark, so
 those that the backup lacks are awaited before their agents have called. So is an added server's
-pool, since its jobs could not come back into another.
+pool, since its jobs could not come back into another. If its tickets show that all the same, it is
+drained, and its old number follows it when it is moved.
 """
 
 import re
 import zlib
 from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.model.messages import Status
@@ -28,7 +31,13 @@ from hocket.scheduler.core.state.state import State
 _MARK = re.compile(r"server-([0-9]{1,9})-address")
 _REMOVAL = re.compile(r"server-([0-9]{1,9})-removals")  # a count, which is odd while it is removed
 _COUNT = "server-count"
+_MISPLACED = "it was in another pool before the restore; remove it, and add it to that one"
 _A_MOVE = 2**32  # a mark counts the moves, so that the latest is the highest, and adds a hash
+
+
+def is_a_mark(name: str) -> bool:
+    """And no revocation."""
+    return bool(re.fullmatch(r"server-(count|[0-9]+-(address|removals|pool))", name))
 
 
 def note_address(state: State, number: int, host: Server | Status) -> None:
@@ -80,6 +89,15 @@ def check_addition(state: State, pool: str) -> None:
         advice = "add the servers in their former order, and to their former pools"
         why = f"this would be server {number}, which was not in the pool {pool} before the restore"
         raise Refused("conflict", f"{why}; {advice}")
+
+
+def note_misfit(state: State, number: int) -> None:
+    """It has run a job that does not fit its pool, as can happen on a new site, with no marks."""
+    recovery, server = state.ledger.recovery, state.servers[number]
+    is_added = recovery.first_added is not None and number >= recovery.first_added
+    if is_added and number not in recovery.misplaced and not server.removed:
+        recovery.misplaced += (number,)
+        state.put_server(number, replace(server, drained=server.drained or _MISPLACED))
 
 
 def note_marks(state: State, names: Collection[str]) -> None:

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from hocket.model.arrays import Indices
 from hocket.model.messages import EndStamp
 from hocket.scheduler.core.state.spent import Payer, Spent
 
@@ -29,6 +30,7 @@ class ClosedJob(Struct, array_like=True):
     known: int  # the attempts up to this one are paid for
     last: int  # those after this one are not forgotten
     paid: set[str]  # tasks of those in between
+    elements: Indices | None = None  # if it stands for those of an array that had no records
 
 
 class Recovery(Struct):
@@ -45,6 +47,8 @@ class Recovery(Struct):
     untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
     revived: dict[int, int] = {}  # the job numbers that were made from tickets, 64 bits to a word
     ticket_keys: tuple[str, ...] = ()  # the names of those that `Unopened` tickets have needed
+    first_added: int | None = None  # the number of servers that the backup had
+    misplaced: tuple[int, ...] = ()  # later ones, that have run jobs which do not fit their pool
     skipped: tuple[tuple[int, int], ...] = ()  # the ranges of job numbers that restores jumped over
     closed: dict[str, ClosedJob] = {}  # by job, oldest first
     found_usage: dict[str, Spent] = {}  # by tenant: used before a restore, and counted after it

@@ -62,6 +62,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     queued_s: float = 0.0  # when the job had last entered the queue
     consumed: Consumed | None = None
     tap: Tap | Literal["none"] | None = None  # of this attempt; release 0.5 did not say
+    evictions: int = 0  # this and the next: of its earlier attempts
+    evicted_s: float = 0.0
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
