@@ -17,6 +17,7 @@ from hocket.scheduler.core.state import tickets
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 
@@ -134,9 +135,7 @@ def test_a_folder_that_release_0_5_wrote_opens_whole(unstarted, scheduler):
         unstarted.kill()
 
 
-def test_beside_a_running_shim_of_0_2_it_takes_no_orders_and_harms_nothing(
-    agent, scheduler, tmp_path
-):
+def leave_a_shim_of_0_2(agent, scheduler, tmp_path):
     script = "echo began; until [ -e {} ]; do sleep 0.05; done"
     old = launch("1", script.format(tmp_path / "end"))
     scheduler.desire(old)
@@ -146,7 +145,25 @@ def test_beside_a_running_shim_of_0_2_it_takes_no_orders_and_harms_nothing(
         with closing(shim), Path(f"/proc/self/fd/{shim.record}").open("r+b") as record:
             as_under_0_2 = record.read().replace(b'"limit_version"', b'"_____________"')
             os.pwrite(record.fileno(), as_under_0_2, 0)
+    return old
 
+
+@known_bug("such a shim would misread today's orders, so its agent takes none")
+def test_a_job_that_0_2_started_can_be_cancelled(agent, scheduler, tmp_path):
+    scheduler.desire(replace(leave_a_shim_of_0_2(agent, scheduler, tmp_path), stop=True))
+    agent.spawn()
+    eventually(lambda: scheduler.status.incomplete or scheduler.task("1").exit)
+    is_obeyed = not scheduler.status.incomplete
+    (tmp_path / "end").touch()
+    scheduler.exit_of("1")
+    with the_bug():
+        assert is_obeyed
+
+
+def test_beside_a_running_shim_of_0_2_it_takes_no_orders_and_harms_nothing(
+    agent, scheduler, tmp_path
+):
+    old = leave_a_shim_of_0_2(agent, scheduler, tmp_path)
     scheduler.desire(replace(old, stop=True), launch("2", f"touch {tmp_path}/ran", slots=(1,)))
     agent.spawn()
     eventually(lambda: "job 1 was started by release 0.2" in scheduler.status.problem)

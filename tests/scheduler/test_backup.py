@@ -1,6 +1,7 @@
 """A backup's snapshot is written a few chunks at a time."""
 
 import asyncio
+from contextlib import suppress
 from functools import partial
 from itertools import count
 from random import Random
@@ -8,6 +9,7 @@ from unittest.mock import AsyncMock, patch
 
 from msgspec.structs import replace
 
+from hocket.model.errors import HocketError
 from hocket.model.formats import STATE
 from hocket.model.spec import JobSpec
 from hocket.scheduler import backup
@@ -18,6 +20,7 @@ from hocket.scheduler.replication.log import decode_entry
 from hocket.store import layout
 from hocket.store.managed import seed
 from hocket.store.managed.seed import VALUES_A_WRITE, with_lone_etcd
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
 
@@ -74,3 +77,24 @@ def test_a_backup_leaves_out_an_entry_that_was_voided(tmp_path):
     state = asyncio.run(with_lone_etcd(tmp_path, None, replay))
     assert [job.key for job in state.jobs.values()] == ["sound"]
     assert (state.ledger.position, state.ledger.voids) == (void.position, 1)
+
+
+@known_bug("no digest is in the log, and nothing else is compared with the replay")
+def test_a_replay_that_goes_wrong_once_makes_no_wrong_backup(tmp_path):
+    (site := Driver()).submit(JobSpec(("train",)))
+    entries = zip(map(layout.entry_key, count(1)), site.entries, strict=False)
+    apply, errors = backup.apply, [1]
+
+    def apply_with_bad_memory(state, entry):
+        apply(state, entry)
+        state.ledger.next_job += errors.pop() if errors and state.jobs else 0
+
+    async def replay(folder):
+        await seed.etcdctl(folder, "alarm", "list")
+        await seed.write(folder, ((key, layout.seal(key, entry)) for key, entry in entries))
+        return await backup._replay(folder)
+
+    with patch.object(backup, "apply", apply_with_bad_memory), suppress(HocketError):
+        state = asyncio.run(with_lone_etcd(tmp_path, None, replay))
+        with the_bug():
+            assert digest(state) == digest(site.state)
