@@ -4,6 +4,6 @@
 
 **The cause.** A restore ends every standby, since the attempt may have begun. A task that no server then knew was charged from its placement.
 
-**The fix.** A restored task with no known start and no record is charged nothing, and its job is shown as charged "at least". A late record still raises that.
+**The fix.** A restored task with no known start and no record is charged nothing, and its job is shown as charged "at least". A late record still raises that. A first form also moved the task to the present, so its end no longer counted as forgotten, and its job failed where it must be held. A test of hooks caught that.
 
 **The test.** `tests/scheduler/core/test_unproven_work_after_a_restore.py`.

@@ -23,7 +23,7 @@ def test_a_task_that_was_on_standby_in_the_backup_is_not_charged(is_fenced):
     for number in 0, 1:
         site.boot(number)
         site.fence(number) if is_fenced else site.hear(number)
-    assert not site.state.jobs[job].is_placed and not site.starts
+    assert site.state_of(job) == "held" and not site.starts
     assert site.charged_s() == 0
 
 

@@ -132,9 +132,9 @@ def unmeasured_end(state: State, task: Task, end: Exit, server: Server) -> Times
     is_unbegun = end.cause == "lost" and job.latest.standby
     if end.cause in ("unstarted", "spawn_failed") or is_unbegun:
         return _ended(state, task, 0.0)
-    if end.cause == "lost" and job.restored and not known:  # it may have been on standby
-        return replace(_ended(state, task, 0.0), is_least=True)
     times = known or Times(job.latest.placed_s, job.latest.placed_uptime_s)
+    if end.cause == "lost" and job.restored and not known:  # it may have been on standby
+        return replace(times, ran_s=0.0, ended_s=state.ledger.at_s, is_least=True)
     if end.cause == "lost" and server.replica is None:
         ran_s = unheard_run_s(job, times, server)
         return replace(_ended(state, task, ran_s, now_s - server.silent_since_s), is_least=True)
