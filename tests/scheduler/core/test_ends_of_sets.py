@@ -12,7 +12,7 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.scheduler.core.jobs import history
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state import commands, queue_dates
 from tests.scheduler.core.driver import OK, WHOLE, Driver
 from tests.scheduler.core.test_sets import (
     CRASH,
@@ -110,6 +110,18 @@ def test_or_else_gives_up_its_servers_and_fails_as_the_script_ends(end, state):
     script, part = site.state.jobs.values()
     assert states(site) == [state, "failed"] and part.stop_cause == "time_limit"
     assert part.finished_s < script.finished_s - 500
+
+
+def test_it_is_then_shown_with_its_run_and_not_as_having_waited():
+    (site := Driver()).do(submission(HOUR, replace(MINUTE, accelerators=16)))
+    place(site, (0,), (1, 2))
+    for _ in "standing by", "begun":
+        site.ready("1", 0)
+        site.ready("2", 1, 2)
+    for after_s, server, job in (60, 1, "2"), (2, 2, "2"), (5, 0, "1"):
+        site.wait(after_s)
+        site.report(server, job, OUT_OF_TIME)
+    assert site.state_of("2") == "failed" and not queue_dates.requeued_s(site.state.jobs["2"])
 
 
 def test_the_script_is_told_only_of_a_part_that_it_is_to_outlive():

@@ -61,6 +61,15 @@ def test_a_stoppable_borrower_saves_within_its_grace_and_is_not_asked(site):
     assert (spent(site).evictions, spent(site).evicted_s) == (1, 0)
 
 
+@pytest.mark.parametrize("end", [ENDED, Exit("exited", 0)])
+def test_one_that_answers_by_requeueing_itself_was_evicted_all_the_same(site, end):
+    lent, _ = evicting(site, replace(BORROWER, batch=Batch("srun train", requeue=True)))
+    place_s = site.state.jobs[lent].queued_uptime_s
+    site.report(0, lent, replace(end, requeue=True))
+    assert (site.state_of(lent), site.state.jobs[lent].queued_uptime_s) == ("queued", place_s)
+    assert spent(site).evictions == 1
+
+
 def test_a_borrower_that_had_finished_succeeds(site):
     lent, owner = evicting(site)
     site.report(0, lent, Exit("exited", 0))

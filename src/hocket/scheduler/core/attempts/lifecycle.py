@@ -155,7 +155,8 @@ def _go_on(state: State, job: Job, end: Ending, ended_s: float, keeps_servers: b
             sentence = f"is queued for restart {job.restarts_used} of {job.spec.restarts}"
             _requeue(state, backoff.before_restart(state, job), sentence, keeps_servers)
         case "renew":
-            _requeue(state, _renewed(state, job), "is queued again, with a new time limit")
+            limit = ", with a new time limit" * bool(job.spec.time_limit_s)
+            _requeue(state, _renewed(state, job), f"is queued again{limit}")
         case "requeue":
             _requeue(state, job, "is queued again", keeps_servers)
 

@@ -221,7 +221,11 @@ def _withdrawn(evidence: Evidence) -> Outcome | None:
 
 
 def _requeued_itself(evidence: Evidence) -> Outcome | None:
-    return Outcome("requeue", "it requeued itself") if evidence.claiming["requeue"] else None
+    """That is how submitit and Lightning answer the signal that an evicted borrower gets."""
+    if not evidence.claiming["requeue"]:
+        return None
+    evicted = evidence.job.spec.borrow and _ordered("eviction")(evidence)
+    return evicted or Outcome("requeue", "it requeued itself")
 
 
 def _out_of_time(evidence: Evidence) -> Outcome | None:

@@ -32,7 +32,7 @@ from hocket.scheduler.core.attempts import (
     tasks,
     transitions,
 )
-from hocket.scheduler.core.state import parts, rights
+from hocket.scheduler.core.state import parts, queue_dates, rights
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -170,7 +170,7 @@ def _end(state: State, own: list[Job], end: End, reason: str) -> None:
             lifecycle.finish(state, job, "fail", job.latest.held_end_s)
         elif end != "cancel" and _is_out_of_time(job):
             job, attempt = transitions.move(state, job, "hold", None), job.latest
-            ended_s = min(attempt.started_s + attempt.lasted_s, state.ledger.at_s)
+            ended_s = queue_dates.requeued_s(job) or state.ledger.at_s
             lifecycle.finish(state, replace(job, reason=attempt.outcome.reason), "fail", ended_s)
         elif end == "cancel" or not _has_begun(job):
             lifecycle.cancel(
