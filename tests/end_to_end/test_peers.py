@@ -22,6 +22,7 @@ from hocket.client.steps import StepSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import routes
 from hocket.model.api import JobDetail, Reason
+from hocket.model.steps import PORT_OFFSET
 from hocket.slurm.batch import batch_job
 from tests.end_to_end import counting_trainer
 from tests.end_to_end.test_interruptions import (
@@ -31,12 +32,11 @@ from tests.end_to_end.test_interruptions import (
     processes_of_jobs,
 )
 from tests.known_bugs import known_bug, the_bug
-from tests.waiting import eventually
+from tests.waiting import DEADLINE_S, eventually
 
 TRAIN = f"{sys.executable} train.py"
 WRAPPED = f"{TRAIN} && cat run/0 >>published"
 ONLOOKER = "(sleep 600; :) &"
-STEPS_PORT = 29937
 # The agent pauses itself when it is told to start a task, or just after it has, if a file says so.
 LEAVES = """
 import os, signal
@@ -450,11 +450,22 @@ def test_a_server_whose_part_has_ended_is_not_waited_for(
     job = Pair(lab, client, tmp_path, f'[ "$NODE_RANK" = 1 ] || {{ {first}; }}')
     eventually(lambda: (tmp_path / "waits").exists() and (tmp_path / "handles").stat().st_size)
     eventually(lambda: not job.agents[1].children())
-    (address,) = (it[len("--address=") :] for it in job.nodes[1].command if "--address=" in it)
-    with socket.create_server((address, STEPS_PORT), reuse_port=True):
+    options = dict(it.split("=", 1) for it in job.nodes[1].command if "=" in it)
+    port = int(options["--first-port"]) + PORT_OFFSET
+    with socket.create_server((options["--address"], port), reuse_port=True):
         client.cancel(job.id)
         assert job.end().state == "cancelled"
     assert (tmp_path / "warned").exists()
+
+
+def test_jobs_on_different_servers_of_a_lab_meet_at_different_ports(
+    client: Client, tmp_path: Path
+) -> None:
+    script = "echo $MASTER_PORT >>ports; until [ $(wc -l <ports) = 2 ]; do sleep 0.1; done"
+    spec = JobSpec(("sh", "-c", script), 8, process_per="server", workdir=str(tmp_path))
+    for job in [client.submit(spec).job for _ in range(2)]:
+        client.wait(job, DEADLINE_S)
+    assert len(set((tmp_path / "ports").read_text().split())) == 2
 
 
 def test_nor_is_it_with_no_agent_to_say_so(lab: Lab, client: Client, tmp_path: Path) -> None:

@@ -183,7 +183,7 @@ def test_an_import_sizes_a_cluster_for_the_load_and_says_what_it_assumed(
         ("submit_s,run_s\n1,2", "name one of its columns with --column accelerators=HEADER"),
         ("submit_s,run_s,gpus\n1,2,3\n4,nan,6", ":3: 'nan' is not a number"),
         ("submit_s,run_s,gpus\n1,0,3", "no job in it ever ran"),
-        ("submit_s,run_s,gpus\n1,2,3", "no job arrives in that period"),
+        ("submit_s,run_s,gpus\n1,2,3", "arrive at one moment"),
         ("1 100 50 3600 128\n", ":1: field 9 is missing"),
     ],
 )

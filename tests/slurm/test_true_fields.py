@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from hocket.cli.main import run as hocket
+from hocket.model import words
 from hocket.slurm.main import run
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.served import Served
 
 
@@ -43,24 +43,46 @@ def test_a_job_shows_the_fields_that_clients_check_it_by(admin, says, submit, fi
     assert field in shown
 
 
-@known_bug("it says only whether `scontrol requeue` is allowed")
 def test_requeue_tells_apart_a_job_that_outlives_its_server(admin, says, submit):
     jobs = submit("--requeue"), submit("")
     shown = ["Requeue=1" in says(f"scontrol show job {job}").split() for job in jobs]
     restarts = [bool(admin.status(job).spec.restarts) for job in jobs]
-    assert shown[0] and restarts[0]
-    with the_bug():
-        assert shown[1] == restarts[1]
+    assert shown == restarts == [True, False]
 
 
-@known_bug("a borrower shows its script's QOS, even one that did not make it borrow")
 def test_a_borrower_is_not_shown_with_the_qos_of_owners(admin, says):
     Path("job.sbatch").write_text("#!/bin/sh\n#SBATCH -G1 --hold --qos=normal\ntrue\n")
     job = says("hocket submit --borrow job.sbatch")
     assert admin.status(job).borrow
-    shown = says(f"squeue -h -j {job} -o %q")
-    with the_bug():
-        assert shown == "borrow"
+    assert says(f"squeue -h -j {job} -o %q") == "borrow"
+
+
+def test_repeated_options_are_all_honoured_or_refused(admin, says, submit, capsys):
+    first, second = submit(""), submit("")
+    more = f"-d afterok:{first} -d afterok:{second} --exclude server0 --exclude gone"
+    spec = admin.status(says(f"hocket submit {more} -- true")).spec
+    assert (spec.dependency, spec.exclude) == (f"afterok:{first},afterok:{second}", "server0,gone")
+    assert hocket(["cancel", "--name=a", "--name=b"])
+    assert "more than once" in capsys.readouterr().err
+
+
+def test_an_empty_value_in_a_script_does_not_swallow_the_next_option(admin, says):
+    Path("job.sbatch").write_text('#!/bin/sh\n#SBATCH --comment "" --hold -G1 ""\ntrue\n')
+    assert admin.status(says("sbatch --parsable job.sbatch")).state == "held"
+
+
+def test_a_name_does_not_replace_those_of_a_sets_parts(admin, capsys):
+    Path("set.toml").write_text('command = ["true"]\n[[parts]]\nname = "a"\n[[parts]]\nname = "b"')
+    assert hocket(["submit", "--file=set.toml", "--name=x"])
+    assert "names of their own" in capsys.readouterr().err
+
+
+def test_help_lists_the_options_that_are_taken(says):
+    assert "--gpus-per-node" in says("sbatch --help").split()
+
+
+def test_a_share_of_memory_is_shown_with_the_least_that_its_limit_may_be():
+    assert words.resources(8, 64.0, is_a_share=True) == "8 cores and 56G to 64G of memory"
 
 
 def test_a_maintenance_whose_only_server_is_removed_is_not_shown_with_all(says):

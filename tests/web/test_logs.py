@@ -183,6 +183,13 @@ def test_a_failed_job_opens_with_the_log_of_the_rank_that_failed(page: Page, lab
     expect(page.locator(".log", has_text="broken")).to_have_count(0)
 
 
+def test_so_it_does_if_that_is_rank_0(page: Page, lab: Lab, tmp_path: Path) -> None:
+    first = "until [ -e said ]; do sleep 0.1; done; echo broken; exit 3"
+    script = f"[ $RANK != 0 ] || {{ {first}; }}; echo sound; touch said; sleep 900"
+    open_ended_job(page, lab, JobSpec(("sh", "-c", script), 2, workdir=str(tmp_path)))
+    expect(page.locator(".log")).to_have_text("broken")
+
+
 def test_the_selector_names_the_log_that_is_shown_after_going_back(page: Page, lab: Lab) -> None:
     open_ended_job(page, lab, JobSpec(("sh", "-c", "echo of $RANK"), 16, process_per="server"))
     for node_rank in "10":

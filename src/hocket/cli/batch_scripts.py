@@ -62,6 +62,8 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
         advice = "give a range of --nodes with --gpus-per-node"
         raise HocketError(f"the script's tasks do not fill their servers, so for a range, {advice}")
     tell_if_no_gpu(fields["accelerators"], options, pools, note)
+    if "borrow" in given and "qos" in options and not fields["borrow"]:
+        fields["env"]["SLURM_JOB_QOS"] = "borrow"  # which lists show
     if "restarts" in given:
         fields["batch"]["only_if_lost"] = False
     if "stoppable" in given and (notice := fields["batch"].pop("notice")):

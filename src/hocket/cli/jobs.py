@@ -247,7 +247,9 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Range": has_range and size_range.as_text(spec) + ", resizable" * spec.resizable,
         "Reserves": job.accelerators > spec.accelerators
         and f"{job.accelerators} accelerators, for their cores or memory",
-        "Per server": words.resources(job.cores, job.memory_gib),
+        "Per server": words.resources(
+            job.cores, job.memory_gib, bool(job.accelerators and not job.spec.memory_gib)
+        ),
         "Uses": job.use and job.use.in_words,
         "Has used": job.used and job.used.in_words,
         "Image": spec.image,

@@ -24,9 +24,9 @@ JobIds = Annotated[list[str], Argument(metavar="JOB", help="One or more job numb
 ByState = Annotated[
     StateFilter | None, Option(help="Only jobs in this state. Pending is queued or held.")
 ]
-ByName = Annotated[str | None, Option(help="Only jobs of this name.")]
-ByUser = Annotated[str | None, Option(help="Only this user's.")]
-ByTenant = Annotated[str | None, Option(help="Only this tenant's.")]
+ByName = Annotated[str | None, Option(help="Only jobs of this name.", repeats="refuse")]
+ByUser = Annotated[str | None, Option(help="Only this user's.", repeats="refuse")]
+ByTenant = Annotated[str | None, Option(help="Only this tenant's.", repeats="refuse")]
 
 _UNIT_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 _UNIT_GIB = {"K": 1 / 1024**2, "M": 1 / 1024, "G": 1.0, "T": 1024.0}

@@ -7,6 +7,7 @@ imports Pydantic, which takes longer than all the rest of a command.
 
 import inspect
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from types import NoneType, UnionType
 from typing import Annotated, Any, Literal, TypeVar, Union, get_args, get_origin
@@ -28,10 +29,11 @@ class Argument:
         show_default: bool | str = True,
         envvar: str | None = None,
         panel: str = "Options",
+        repeats: Literal["override", "add", "refuse"] = "override",
     ) -> None:
         self.names, self.help, self.metavar, self.panel = names, help, metavar, panel
         self.least, self.most, self.parser = min, max, parser
-        self.show_default, self.envvar = show_default, envvar
+        self.show_default, self.envvar, self.repeats = show_default, envvar, repeats
 
 
 class Option(Argument):
@@ -106,7 +108,15 @@ def _parameter(declared: inspect.Parameter, mark: Argument) -> click.Parameter:
     name = declared.name.replace("_", "-")
     names: Sequence[str] = mark.names or [f"--{name}/--no-{name}" if kind is bool else f"--{name}"]
     settings |= {"is_flag": True} if kind is bool else {"multiple": is_list}
+    if mark.repeats != "override":
+        settings |= {"multiple": True, "callback": partial(_as_one, mark.repeats == "add")}
     return click.Option([declared.name, *names], mark.show_default, help=mark.help, **settings)
+
+
+def _as_one(adds: bool, _: object, __: object, values: tuple[str, ...]) -> str | None:
+    if len(set(values)) > 1 and not adds:
+        raise click.BadParameter("it cannot be given more than once")
+    return ",".join(dict.fromkeys(values)) if values else None
 
 
 def _in_usage(metavar: str, is_required: bool, is_list: bool) -> str:

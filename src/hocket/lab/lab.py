@@ -95,6 +95,11 @@ def _with_sizes(cluster: Cluster) -> Cluster:
     return cluster.with_pools(pools, cluster.pool_numbers)
 
 
+FIRST_PORT = 29_500
+# PyTorch listens on every address. So many servers' ports fit between those of other kinds.
+_OWN_PORTS, _PORTS_APART = 12, 8
+
+
 class Lab:
     """Making one writes the site and builds the network. `start`, or `with`, runs the nodes.
 
@@ -212,7 +217,8 @@ class Lab:
         On loopback the server may be one that was added later.
         """
         if self.fabric is None:
-            network = {"address": self._loopback_address(server)}
+            first_port = FIRST_PORT + server % _OWN_PORTS * _PORTS_APART
+            network = {"address": self._loopback_address(server), "first-port": str(first_port)}
         else:
             in_server = self.fabric.enter(f"server{server}")
             network = {

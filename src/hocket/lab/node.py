@@ -48,7 +48,9 @@ class Node:
         send_signal(self._processes(children=True), signal.SIGCONT)
 
     def last_words(self) -> str:
-        return self.log.read_text(errors="replace").strip().rpartition("\n")[2]
+        """Without the border that Python draws around a group of errors."""
+        lines = (it.strip(" |+-") for it in self.log.read_text(errors="replace").splitlines()[::-1])
+        return next(filter(None, lines), "")
 
     def _processes(self, children: bool) -> list[psutil.Process]:
         itself = [] if self.process is None else [self.process]

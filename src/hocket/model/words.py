@@ -43,9 +43,13 @@ def size(gib: float) -> str:
     return f"{int(gib * 1024)}M" if gib < 1 else f"{int(gib * 100 + 1e-6) / 100:.10g}G"
 
 
-def resources(cores: int | None, memory_gib: float | None) -> str:
-    """Such as "8 cores and 64G of memory", without either that is not given."""
-    parts = cores and count(cores, "core"), memory_gib and f"{size(memory_gib)} of memory"
+def resources(cores: int | None, memory_gib: float | None, is_a_share: bool = False) -> str:
+    """Such as "8 cores and 64G of memory", without either that is not given.
+
+    Of a GPU job's share, its server may keep up to an eighth for CPU jobs.
+    """
+    least = f"{size(memory_gib * 7 / 8)} to " if memory_gib and is_a_share else ""
+    parts = cores and count(cores, "core"), memory_gib and f"{least}{size(memory_gib)} of memory"
     return listing([part for part in parts if part])
 
 

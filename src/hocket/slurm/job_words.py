@@ -191,7 +191,8 @@ def first_node(job: JobSummary) -> str:
 
 
 def may_requeue(spec: JobSpec) -> bool:
-    return bool(spec.batch.requeue if spec.batch else spec.may_run_again)
+    """As in Slurm's manual: whether it runs again after a node has failed."""
+    return spec.may_run_again
 
 
 def command(spec: JobSpec) -> str:

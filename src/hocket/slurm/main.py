@@ -27,9 +27,19 @@ def program(name: str) -> Callable[[Sequence[str]], int]:
     return getattr(module, name)  # type: ignore[no-any-return]
 
 
+def _options_of(name: str) -> str:
+    from hocket.slurm.commands import SBATCH, SRUN  # the other commands start sooner without it
+
+    treatments = (SBATCH if name == "sbatch" else SRUN).treatments
+    honoured = sorted(f"--{option}" for option, it in treatments.items() if it.kind == "honoured")
+    return "\n  ".join(["It honours these, as Slurm does:", *honoured])
+
+
 def run(name: str, arguments: Sequence[str]) -> int:
     if asks_for_help(name, arguments):
         print(f"This is Hocket's {name}. Its options are listed in docs/batch-scripts.md.")
+        if name in ("sbatch", "srun") and arguments[0] not in ("--version", "-V"):
+            print(_options_of(name))
         return 0
     exit_code = 1
     try:

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import zip_longest
+from itertools import pairwise, zip_longest
 from pathlib import Path
 
 from hocket.client.logins import NOT_TEXT
@@ -21,6 +21,7 @@ _DIRECTIVE = patterns.lazy(r"#SBATCH|#SLURM(?=\s+-)")
 _NEXT_COMPONENT = re.compile(r"(?i)\s+(het|pack)job\s*(#.*)?")
 _OF_ANOTHER_SCHEDULER = patterns.lazy(r"#(PBS|BSUB)(?=\s+-)")
 _WORD = patterns.lazy(r"""\s*((?:\\.?|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|[^\s"'#\\])+)""")
+_AN_OPTION = patterns.lazy(r"-\w|--[\w-]+")  # whose value may be the next word, and empty
 _QUOTING = patterns.lazy(r"""\\(.?)|"((?:\\.|[^"\\])*)"|'((?:\\.|[^'\\])*)'""")
 
 
@@ -116,7 +117,7 @@ def _words(line: str) -> list[str]:
         end = found.end()
     if line[end:].lstrip()[:1] not in ("", "#"):
         raise HocketError("a quote is not closed")
-    return list(filter(None, words))
+    return [word for last, word in pairwise(["", *words]) if word or _AN_OPTION.fullmatch(last)]
 
 
 def _unquoted(part: re.Match[str]) -> str:

@@ -54,7 +54,8 @@ def pods(state, racks):
         sums = (sum(getattr(rack, field) for rack in own) for field in fields)
         links = ledger.cluster.topology.one_way(pod, UP, is_core=True)
         gbps = sum(ledger.link_gbps.get(link, ledger.cluster.link_gbps[link]) for link in links)
-        found.append(api.PodView(pod, [rack.rack for rack in own], *sums, gbps))
+        repaired = sum(rack.servers_up_in_maintenance for rack in own)
+        found.append(api.PodView(pod, [rack.rack for rack in own], *sums, gbps, repaired))
     return found
 
 

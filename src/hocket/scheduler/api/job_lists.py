@@ -3,6 +3,7 @@
 import asyncio
 from bisect import bisect_left
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import islice
 from typing import Any
 
@@ -15,7 +16,7 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.indexes.jobs import Jobs, Kind, kinds_in
 from hocket.scheduler.api.job_summaries import in_its_pool, summary
 from hocket.scheduler.api.shares import ITEMS_A_SLICE, Item, in_slices
-from hocket.scheduler.core.state import elements, rights
+from hocket.scheduler.core.state import elements, parts, rights
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
@@ -34,6 +35,17 @@ handlers = Handlers()
 @handlers.of(routes.JOBS)
 async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     query = replace(call.input, user=whose(call, call.input.user))
+    jobs = await _listed(call, query)
+    array, index = split_id(query.search or "")
+    if index is not None and not (query.array or query.key):  # no other list has elements
+        with suppress(Refused):
+            found = {it.job: it for it in jobs + await _listed(call, replace(query, array=array))}
+            jobs = [found[job] for job in sorted(found, key=id_order, reverse=True)]
+    shown = [with_use(call.replica.uses, one) for one in jobs[: query.limit]]
+    return api.JobList(shown, more=len(jobs) > query.limit)
+
+
+async def _listed(call: Call[api.JobQuery], query: api.JobQuery) -> list[api.JobSummary]:
     state = await call.replica.read()
     uses = call.replica.uses
     if query.idle:
@@ -51,8 +63,7 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
             one.job: one for one in await _stored(call.replica.history, call.indexes.jobs, query)
         }
         recent = [found[job] for job in sorted(found, key=id_order, reverse=True)]
-    shown = [with_use(uses, one) for one in recent[: query.limit]]
-    return api.JobList(shown, more=len(recent) > query.limit)
+    return recent
 
 
 def whose(call: Call[Any], asked: str | None) -> str | None:
@@ -294,7 +305,7 @@ def matches(state: State, query: api.JobQuery, job: Job) -> bool:
 
 
 def _is_found(search: str, job: Job) -> bool:
-    return search == job.id or search.lower() in searched_text(job)
+    return search in (job.id, parts.label(job)) or search.lower() in searched_text(job)
 
 
 def _is_older(query: api.JobQuery, job_id: str) -> bool:

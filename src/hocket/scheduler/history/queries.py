@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import STATES_NAMED, JobQuery, JobSummary
 from hocket.model.arrays import id_order, split_id
+from hocket.model.parts import split_label
 from hocket.scheduler.core.state import elements, scripts
 from hocket.scheduler.core.state.commands import Recounted
 from hocket.scheduler.core.state.history_marks import Reading
@@ -222,5 +223,5 @@ def _filters(query: JobQuery, pools: Sequence[str]) -> tuple[str, list[str], lis
     values = [given[term] for term in terms]
     if query.search:
         terms.append("(instr(text, ?) OR (number = ? AND element = ?))")
-        values += [query.search.lower(), *(place_of(query.search) or (0, 0))]
+        values += [query.search.lower(), *(place_of(split_label(query.search)[0]) or (0, 0))]
     return index, [kind, *terms], values

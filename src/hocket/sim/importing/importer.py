@@ -141,6 +141,8 @@ def _period(
             chosen.append(
                 job._replace(submit_s=submit_s, run_s=left_s, wait_s=wait_s, time_limit_s=limit_s)
             )
+    if jobs[-1].submit_s == jobs[0].submit_s:
+        raise HocketError("all the log's jobs arrive at one moment, so it has no period to replay")
     if length_s <= 0 or not chosen:
         span = (jobs[-1].submit_s - jobs[0].submit_s) / DAY_S
         raise HocketError(f"no job arrives in that period; the log spans {span:.1f} days")

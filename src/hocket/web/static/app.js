@@ -8,7 +8,7 @@ import { jobsPage } from "./jobs.js";
 import { linkPage } from "./link.js";
 import { serversPage, usagePage } from "./lists.js";
 import { overviewPage } from "./overview.js";
-import { card, choices } from "./parts.js";
+import { card, choices, withCode } from "./parts.js";
 
 const REFRESH_MS = 2000;
 const RESTS = 10; // times as long as a page takes to load, so that a costly search is seldom repeated
@@ -79,7 +79,7 @@ async function failed(address, problem) {
   if (!(problem instanceof Problem)) reportError(problem);
   if (problem.code === "unauthenticated") return { address, page: signIn(problem) };
   const caller = shown.caller ?? await get("whoami").catch(() => undefined);
-  return { address, caller, page: address === shown.address ? shown.page : null, problem };
+  return { address, caller, page: address === shown.address ? shown.page : null, problem, loadedS: shown.loadedS };
 }
 
 function topBar({ address, caller }) {
@@ -94,11 +94,11 @@ function topBar({ address, caller }) {
 
 function warning(view) {
   const text = [isLinkRefused && BAD_LINK, shortcoming(view)].filter(Boolean).join(" ");
-  return h("div.warning", { role: "alert", hidden: !text }, text);
+  return h("div.warning", { role: "alert", hidden: !text }, withCode(text));
 }
 
 function shortcoming({ problem, page, loadedS }) {
-  if (problem) return page ? `What is shown is out of date: ${problem.message}.` : problem.message;
+  if (problem) return page ? `What is shown is out of date, as of ${format.clock(loadedS)}: ${problem.message}.` : problem.message;
   return nowS() - loadedS > OLD_S
     && `This page is slow to load, so it is seldom refreshed. It is as of ${format.clock(loadedS)}.`;
 }

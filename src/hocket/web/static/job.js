@@ -56,7 +56,7 @@ function jobFacts(job, explanation) {
     Segment: spec.segment && `${spec.segment} servers in one rack`,
     Accelerators: format.size(job),
     "Per server": [job.cores && format.count(job.cores, "core"),
-      job.memory_gib && `${job.memory_gib.toLocaleString("en")} GiB`].filter(Boolean).join(" and "),
+      job.memory_gib && `${memoryGib(job).map((gib) => gib.toLocaleString("en")).join(" to ")} GiB`].filter(Boolean).join(" and "),
     Image: spec.image,
     Output: spec.output && h("code", spec.output),
     Mesh: spec.mesh && h("code", spec.mesh),
@@ -146,4 +146,9 @@ function loopCard({ profile }, samples) {
 function driftCard({ plan }, samples) {
   return card("Drift", "how long after its turn a burst began",
     plan.turns ? overTime("Drift", samples, ["drift"]) : empty("This job runs free."));
+}
+
+// Of a GPU job's share, its server may keep up to an eighth for CPU jobs.
+function memoryGib({ accelerators, spec, memory_gib: gib }) {
+  return accelerators && !spec.memory_gib ? [gib * 7 / 8, gib] : [gib];
 }

@@ -42,7 +42,7 @@ function note({ reason, maintenance, orphans }) {
 export async function usagePage() {
   const usage = await get("usage");
   const shares = await get("shares");
-  return [usageCard(usage), shares.on && sharesCard(shares)];
+  return [usageCard(usage), limitsCard(usage), shares.on && sharesCard(shares)];
 }
 
 function sharesCard({ rows, half_life_s: halfLifeS }) {
@@ -67,9 +67,22 @@ function loanColumns(rows, limits) {
   };
 }
 
+// Those of tenants that have no row of usage.
+function limitsCard({ rows, quotas, priority_limits: limits, borrow_limits: borrowLimits }) {
+  const used = new Set(rows.map((row) => row.tenant));
+  const tenants = Object.keys({ ...quotas, ...limits, ...borrowLimits }).filter((each) => !used.has(each));
+  const of = (values, usual) => (tenant) => (Object.hasOwn(values, tenant) ? values[tenant] : usual);
+  return tenants.length > 0 && card("Limits of other tenants", null, table({
+    Tenant: (tenant) => tenant,
+    "Quota#": of(quotas, null),
+    "Priority limit#": of(limits, 0),
+    "Borrow limit#": of(borrowLimits, null),
+  }, tenants.sort()));
+}
+
 function usageCard({ rows, quotas, priority_limits: limits, borrow_limits: borrowLimits }) {
   const lostShare = (row) => row.lost_accelerator_hours / (row.accelerator_hours || 1);
-  return card("Usage", null, rows.length === 0 ? empty("No job has run yet.") : table({
+  return card("Usage", null, rows.length === 0 ? empty("There is no usage to show yet.") : table({
     Tenant: ({ tenant }) => h("a.quiet", { href: jobsHref({ tenant }) }, tenant),
     User: ({ tenant, user }) => h("a.quiet", { href: jobsHref({ tenant, user }) }, user),
     "Accelerator-hours#": (row) => format.number(row.accelerator_hours, 2),

@@ -17,8 +17,9 @@ let reader;
 // `chosen` is what the page's address gives, and `ranges` says where each attempt ran.
 export function logCard(job, ranges, chosen) {
   const attempt = Number(chosen.attempt || job.attempt);
-  const rank = attempt === job.attempt && !chosen.nodeRank && failedRank(job);
-  const source = { job: job.job, attempt, ...(rank ? { rank } : { node_rank: Number(chosen.nodeRank || 0) }) };
+  const isOfARank = attempt === job.attempt && !chosen.nodeRank && hasFailedRank(job);
+  const whose = isOfARank ? { rank: job.failed_rank } : { node_rank: Number(chosen.nodeRank || 0) };
+  const source = { job: job.job, attempt, ...whose };
   const choice = JSON.stringify([job.job, chosen]);
   const draw = (node) => {
     const hasMoved = JSON.stringify(source) !== JSON.stringify(reader?.source);
@@ -30,7 +31,7 @@ export function logCard(job, ranges, chosen) {
   return h("job-log", { draw });
 }
 
-const failedRank = (job) => job.state === "failed" && job.failed_rank; // 0 is in the first server's log
+const hasFailedRank = (job) => job.state === "failed" && Number.isInteger(job.failed_rank);
 
 function selectors(job, ranges, { attempt, rank, node_rank: nodeRank }) {
   const go = (query) => (location.hash = `#/jobs/${job.job}?${new URLSearchParams(query)}`);
@@ -40,11 +41,11 @@ function selectors(job, ranges, { attempt, rank, node_rank: nodeRank }) {
   const attempts = newestAttempts(ranges);
   const { servers = [] } = ranges.find(({ first, last }) => first <= attempt && attempt <= last) ?? {};
   const isLatest = attempt === job.attempt;
-  const failed = isLatest && failedRank(job) ? [["", `rank ${job.failed_rank}, which failed`]] : [];
+  const failed = isLatest && hasFailedRank(job) ? [["", `rank ${job.failed_rank}, which failed`]] : [];
   return [
     attempts.length > 1 && select("Attempt", attempts.map((each) => [each, `attempt ${each}`]), attempt,
       (value) => ({ attempt: value })),
-    select("Server", [...servers.entries(), ...failed], rank ? "" : nodeRank,
+    select("Server", [...servers.entries(), ...failed], rank === undefined ? nodeRank : "",
       (value) => ({ ...(!isLatest && { attempt }), node_rank: value })),
   ];
 }

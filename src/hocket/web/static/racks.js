@@ -55,7 +55,7 @@ export function rackMap(overview, pod) {
 
 function podTile(pod, colliding) {
   const busy = pod.busy_slots / (pod.slots || 1);
-  const out = pod.servers - pod.servers_up;
+  const out = pod.servers - pod.servers_up + pod.servers_up_in_maintenance;
   return h("div.rack",
     h("a.name", { href: `#/?pod=${pod.pod}` }, `pod${pod.pod}`, out > 0 && h("span.out", `${out} out`)),
     h("div.fill", { "--share": busy, title: `${format.percent(busy, 0)} held` }),

@@ -79,6 +79,7 @@ class Racks(Index[int]):
             racks=self.of_pod[pod],
             servers=sum(rack.servers for rack in own),
             servers_up=sum(rack.servers_up for rack in own),
+            servers_up_in_maintenance=sum(rack.servers_up_in_maintenance for rack in own),
             busy_slots=sum(rack.busy_slots for rack in own),
             slots=sum(rack.slots for rack in own),
             core_gbps=sum(
