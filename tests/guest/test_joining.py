@@ -7,18 +7,31 @@ import subprocess
 import sys
 import sysconfig
 from pathlib import Path
+from unittest.mock import patch
 
 import psutil
 import pytest
 
 from hocket.guest import joining
-from hocket.guest.allocation import survey
+from hocket.guest.allocation import Allocation, survey
 from hocket.guest.records import Records
 from hocket.model.errors import HocketError
 from hocket.store.programs import find_programs
 from tests.waiting import DEADLINE_S, eventually
 
 SOUND = "sh -c '[ $0 = gone ] && echo ended || echo running'"
+
+
+def join(records, allocation, command):
+    """As `hocket up` does. Returns whether the node began to serve."""
+    with patch.object(joining, "keep", return_value=False) as keep:
+        own = Allocation(allocation, "n2", is_named=True)
+        try:
+            joining.join(records, own, command, [], print)
+        except HocketError:
+            assert not keep.called
+            raise
+    return keep.called
 
 
 @pytest.fixture
@@ -41,22 +54,22 @@ def records(tmp_path):
 )
 def test_a_refused_landlord_is_not_kept(records, command, complaint):
     with pytest.raises(HocketError, match=complaint):
-        joining.settle_landlord(records, "own", command)
+        join(records, "own", command)
     assert records.landlord() == shlex.split(SOUND)
 
 
 def test_a_sound_landlord_is_kept_by_a_path_that_other_nodes_can_use(records, monkeypatch):
     monkeypatch.chdir("/bin")
-    joining.settle_landlord(records, "own", f"./{SOUND}")
+    assert join(records, "own", f"./{SOUND}")
     assert records.landlord() == [str(Path.cwd() / "sh"), *shlex.split(SOUND)[1:]]
 
 
 def test_only_the_word_ended_of_the_sites_landlord_keeps_a_node_out(records):
     with pytest.raises(HocketError, match="has ended"):
-        joining.settle_landlord(records, "gone", None)
+        join(records, "gone", None)
+    assert join(records, "own", None)
     records.set_landlord("false")
-    joining.settle_landlord(records, "own", None)
-    joining.settle_landlord(records, "own", "false")
+    assert join(records, "own", None) and join(records, "own", "false")
 
 
 def test_a_nodes_spare_task_leaves_only_with_its_keeper(records):
