@@ -18,8 +18,9 @@ for script in 'exit 3' 'kill -9 $$'; do
     ended+=,$(submit -J "$script" -t 1 --wrap "$script")
     await 'sacct -XnP -o State -j ${ended##*,}' FAILED
 done
-job=$(submit -J job -N1 -n2 --gpus-per-node=1 --mem=100M -t 20 --wrap 'srun -J inner sleep 999')
-array=$(submit -J array -G1 --mem=100M -t 10 -a 3-6%1 --wrap 'exec sleep 999')
+job=$(submit -J job --requeue -N1 -n2 --gpus-per-node=1 --mem=100M -t 20 \
+    --wrap 'srun -J inner sleep 999')
+array=$(submit -J array --no-requeue -G1 --mem=100M -t 10 -a 3-6%1 --wrap 'exec sleep 999')
 parts=$(submit -H -J parts -G1 -t 5 : -J parts -G1 -t 5 --wrap true)
 await 'scontrol -o show step $job.0 | grep -o "Tasks=2"' Tasks=2
 await 'squeue -h -j ${array}_3 -o %T' RUNNING

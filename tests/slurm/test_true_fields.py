@@ -59,9 +59,12 @@ def test_a_borrower_is_not_shown_with_the_qos_of_owners(admin, says):
 
 def test_repeated_options_are_all_honoured_or_refused(admin, says, submit, capsys):
     first, second = submit(""), submit("")
-    more = f"-d afterok:{first} -d afterok:{second} --exclude server0 --exclude gone"
+    more = f"-d afterok:{first} -d afterok:{second} --exclude server0 --exclude server1"
     spec = admin.status(says(f"hocket submit {more} -- true")).spec
-    assert (spec.dependency, spec.exclude) == (f"afterok:{first},afterok:{second}", "server0,gone")
+    assert (spec.dependency, spec.exclude) == (
+        f"afterok:{first},afterok:{second}",
+        "server0,server1",
+    )
     assert hocket(["cancel", "--name=a", "--name=b"])
     assert "more than once" in capsys.readouterr().err
 

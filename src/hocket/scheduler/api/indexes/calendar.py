@@ -107,9 +107,11 @@ class InTheWay(Index[str]):
         if not (there := [it for it, _ in self._entries if calendar.has_any(state, it, servers)]):
             return
         free_s = calendar.free_s(state, job)
+        has_an_end = any(entry.ends_allocation for entry in there)
+        dates_s = free_s, calendar.killed_s(state, job) if has_an_end else free_s
         judged = self._judged[part] = _Judged(
             tuple(entry.name for entry in there if is_in_the_way(state, entry, job, free_s)),
-            free_s if free_s >= state.ledger.date_s else math.inf,
+            min((it for it in dates_s if it >= state.ledger.date_s), default=math.inf),
             (job.user, job.recipe),
         )
         for name in judged.entries:

@@ -160,6 +160,8 @@ def _jobs_on(state: State, entry: Reservation) -> Iterator[Job]:
 
 def is_in_the_way(state: State, entry: Reservation, job: Job, free_s: float) -> bool:
     """Of a job that is on its servers until that date."""
+    if entry.ends_allocation:  # for which no job is stopped
+        free_s = calendar.killed_s(state, job)
     if free_s <= max(entry.start_s, state.ledger.date_s):
         return False
     return not job.spec.reservation or any(binding(calendar.own(state, job.request), [entry]))
