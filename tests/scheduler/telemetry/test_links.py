@@ -19,7 +19,7 @@ from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.feed import Feed
 from hocket.scheduler.telemetry.flows import MeasuredFlows
 from hocket.scheduler.telemetry.links import LinkWatch
-from hocket.scheduler.telemetry.other_traffic import ALL_HEARD_S
+from hocket.scheduler.timeouts import ALL_HEARD_S
 from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.test_sick_servers import resume
 from tests.scheduler.telemetry.collected import Collected

@@ -1,7 +1,7 @@
 """Collectors that have only just started do not know that there is no other traffic."""
 
 from hocket.model.messages import OtherTraffic
-from hocket.scheduler.telemetry.other_traffic import ALL_HEARD_S
+from hocket.scheduler.timeouts import ALL_HEARD_S
 from tests.scheduler.telemetry.test_links import GBPS, Site, no_event_loop  # noqa: F401
 
 

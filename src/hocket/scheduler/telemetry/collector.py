@@ -21,11 +21,12 @@ from hocket.model.relays import Parcel
 from hocket.scheduler.telemetry import parcels
 from hocket.scheduler.telemetry.inlet import Inlet
 from hocket.scheduler.telemetry.mergers import Mergers
-from hocket.scheduler.telemetry.other_traffic import ALL_HEARD_S, OtherLoads
+from hocket.scheduler.telemetry.other_traffic import OtherLoads
 from hocket.scheduler.telemetry.parcels import AttemptId, Member, Merged, Part, Summary, ToCollector
 from hocket.scheduler.telemetry.roster import Roster
 from hocket.scheduler.telemetry.tracks import Track
 from hocket.scheduler.timeouts import (
+    ALL_HEARD_S,
     HAND_AGAIN_S,
     HEARTBEAT_S,
     TRACK_IDLE_S,

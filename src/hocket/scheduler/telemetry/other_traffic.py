@@ -9,11 +9,9 @@ it does not answer until every agent has had time to renew its report.
 
 from collections.abc import Iterable
 
-from hocket.model.detours import OTHER_TRAFFIC_HOLDS_S, OTHER_TRAFFIC_RENEWED_S
+from hocket.model.detours import OTHER_TRAFFIC_HOLDS_S
 from hocket.model.messages import OtherTraffic
 from hocket.scheduler.telemetry.parcels import AskTraffic, Beside, Traffic
-
-ALL_HEARD_S = OTHER_TRAFFIC_RENEWED_S + 8.0  # for an agent's next sample and ping
 
 
 class OtherLoads:

@@ -7,7 +7,7 @@ only once all its servers have been heard for long enough to have reported.
 from itertools import islice
 
 from hocket.scheduler.core.state.state import State
-from hocket.scheduler.telemetry.tracks import TIMED_REPORT_AWAITED_S
+from hocket.scheduler.telemetry.representative import TIMED_REPORT_AWAITED_S
 
 JOBS_AT_ONCE = 100
 

@@ -11,6 +11,7 @@ SMOOTHING = 0.2  # the weight of a server's latest report in its mean
 LONGER = 0.005  # of the loop; a server takes over if its bursts are longer by this much
 MOST_LOOPS_SILENT = 20  # or if the representative has missed these many
 REPORT_AWAITED_S = (PINGS_A_FULL_REPORT + 1) * PING_EVERY_S
+TIMED_REPORT_AWAITED_S = 2.5 * PING_EVERY_S  # a job that takes turns reports with every ping
 
 
 class Representative:

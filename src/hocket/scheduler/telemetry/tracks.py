@@ -4,7 +4,6 @@ import math
 from array import array
 
 from hocket.model.job import LEAST_LAG
-from hocket.model.messages import PING_EVERY_S
 from hocket.scheduler.telemetry import samples
 from hocket.scheduler.telemetry.parcels import (
     AttemptId,
@@ -16,7 +15,7 @@ from hocket.scheduler.telemetry.parcels import (
     Summary,
     Totals,
 )
-from hocket.scheduler.telemetry.representative import REPORT_AWAITED_S
+from hocket.scheduler.telemetry.representative import REPORT_AWAITED_S, TIMED_REPORT_AWAITED_S
 from hocket.scheduler.telemetry.steadiness import Steadiness
 from hocket.scheduler.telemetry.stragglers import SLOWED_BY, Stragglers, are_plausible
 from hocket.scheduler.telemetry.task_uses import TaskUses
@@ -24,7 +23,6 @@ from hocket.scheduler.telemetry.task_uses import TaskUses
 SAMPLES_KEPT = 90
 SAMPLES_KEPT_IN_ONE_SERVER = 18  # such jobs are many, and report less often
 REPORTS_MISSED = 3  # after which a job no longer counts as looping
-TIMED_REPORT_AWAITED_S = 2.5 * PING_EVERY_S  # a job that takes turns reports with every ping
 
 
 class Track:
