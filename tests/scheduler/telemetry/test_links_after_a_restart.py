@@ -1,8 +1,12 @@
 """Collectors that have only just started do not know that there is no other traffic."""
 
+import pytest
+
 from hocket.model.messages import OtherTraffic
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.telemetry.links import NEW_S, RESTARTED_S
 from hocket.scheduler.timeouts import ALL_HEARD_S
-from tests.scheduler.telemetry.test_links import GBPS, Site, no_event_loop  # noqa: F401
+from tests.scheduler.telemetry.test_links import GBPS, PAIR, Site, no_event_loop  # noqa: F401
 
 
 def found_beside_an_upload(are_restarted):
@@ -49,3 +53,18 @@ def test_nor_is_a_link_marked_while_one_keeper_is_new_and_the_other_is_gone():
     site.loop(job, 4000)
     site.check(0.9)
     assert not site.found
+
+
+@pytest.mark.parametrize("why", ["", "the replica is new", "its agent is away"])
+def test_an_old_job_that_has_told_nothing_sends_nothing_unless(why):
+    site = Site()
+    job = site.pair(0)
+    site.run(PAIR, 1, 5)
+    if why != "the replica is new":
+        site.sweep()
+    site.wait(max(NEW_S, RESTARTED_S))
+    if why == "its agent is away":
+        site.do(commands.Detached(0, (5,)))
+    site.loop(job, 2000)
+    site.check(0.7)
+    assert bool(site.found) == (not why)

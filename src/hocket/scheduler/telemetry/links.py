@@ -39,6 +39,7 @@ LEAST_HARM = 0.2  # of its burst, that a job needs the link for; others may shar
 TRICKLE = 0.02  # of what a server sends
 CONFIRMED_WITHIN_S = 120.0
 NEW_S = 60.0  # by then a job that sends has been seen to
+RESTARTED_S = 180.0  # likewise, after this replica has started, perhaps with the job's agents
 FRESH_S = 20.0  # for which a job's crossings are not worked out again
 LOOK_S, SCAN_S = 4.0, 60.0  # at the jobs near a bad link, and for such jobs among all
 CHECKS_A_SWEEP, MOST_WAITING = 50, 1000
@@ -70,6 +71,7 @@ class LinkWatch:
         self._bad: dict[Link, float] = {}
         self._near: dict[str, tuple[Link, ...]] = {}  # by job, the detours that it would get now
         self._looked_s = self._scanned_s = -math.inf
+        self._began_s = math.inf
         self._racks: tuple[tuple[int, ...], Sequence[Sequence[int]]] = (), ()
 
     @property
@@ -90,6 +92,7 @@ class LinkWatch:
     def sweep(self, is_leader: bool) -> list[Command]:
         """What to propose. Each replica judges its own agents' checks."""
         now_s, commands = self._state.ledger.uptime_s, list[Command]()
+        self._began_s = min(self._began_s, now_s) if self._state.servers else math.inf
         for server, check in self._inquired if self._other.is_answered else ():
             commands += self._judge(server, check)
         self._inquire()
@@ -184,10 +187,15 @@ class LinkWatch:
             sent = 1000 * loop_bytes / report.loop_ms
         if report:
             sent *= 1 + report.loop_ms / 1000 / CHECK_S  # a check may meet one more burst
-        is_new = self._state.ledger.uptime_s - job.latest.placed_uptime_s < NEW_S
         fastest_gbps = self._state.ledger.cluster.pool(job.spec.pool).server_gbps
-        gbps = sent * 8e-9 or fastest_gbps * bool(is_new or track)
+        gbps = sent * 8e-9 or fastest_gbps * bool(track or self._may_send_unseen(job))
         return [gbps * share for share in crossings.most_on(cable)]
+
+    def _may_send_unseen(self, job: Job) -> bool:
+        state = self._state
+        known_from_s = max(job.latest.placed_uptime_s + NEW_S, self._began_s + RESTARTED_S)
+        is_away = not state.silent.isdisjoint(job.placement.servers)
+        return is_away or state.ledger.uptime_s < known_from_s
 
     def _crossings_of(self, job: Job) -> Crossings:
         ledger, known = self._state.ledger, self._crossings.get(job.id)
