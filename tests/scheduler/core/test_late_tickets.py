@@ -307,6 +307,15 @@ def test_a_number_that_may_come_back_is_not_yet_called_unknown(site):
     assert site.refusal(commands.Cancel("77", "alice")) == "not_found"
 
 
+def test_a_follower_of_such_a_number_gets_a_final_answer_and_can_be_sent_again(site):
+    job, backup = begin(site, ONE, "absent", 0)
+    site.restore(backup, away=[0, 1])
+    follower = commands.Submit("alice", "follower", replace(ONE, dependency=f"afterok:{job}"))
+    assert site.refusal(follower) == "conflict"
+    site.hear(0)
+    assert site.refusal(follower) is None
+
+
 def test_what_a_fence_has_booked_does_not_fall_when_the_true_end_comes(site):
     job, _ = begin(site, RESTARTS, "running", 0)
     site.away.add(0)
