@@ -6,6 +6,8 @@
 
 **The fix.** In a private /dev/shm they stay root's, and the job uses them by its group.
 
-**The cost.** That `rm` now complains of those files, as it does of other users' under Slurm. With `--no-private-shm` or `--single-user` a job can still delete them, and a job can delete its tap's folder.
+That did nothing for `--no-private-shm` or `--single-user`, and made `rm` fail a script under `set -e`. So the files' names now also begin with a dot, which `*` does not match.
 
-**The test.** `test_a_job_that_tidies_its_shared_memory_keeps_hockets_files` in `tests/agent/executor/test_accounts.py`.
+**What is left.** Under those two options `find -delete` still removes them, and a job can delete its tap's folder. A folder outside /dev/shm, as a guest has, was not tried. Files that a killed shim of 0.5 left under the old names stay until a reboot.
+
+**The test.** `test_a_job_that_tidies_its_shared_memory_keeps_hockets_files` in `tests/agent/executor/test_accounts.py`, and `test_a_script_that_tidies_shared_memory_keeps_its_steps` in `tests/slurm/test_outcomes.py`, whose case `find` is expected to fail.

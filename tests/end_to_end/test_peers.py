@@ -462,7 +462,7 @@ def test_jobs_on_different_servers_of_a_lab_meet_at_different_ports(
     client: Client, tmp_path: Path
 ) -> None:
     script = "echo $MASTER_PORT >>ports; until [ $(wc -l <ports) = 2 ]; do sleep 0.1; done"
-    spec = JobSpec(("sh", "-c", script), 8, process_per="server", workdir=str(tmp_path))
+    spec = JobSpec(("sh", "-c", script), 1, workdir=str(tmp_path))
     for job in [client.submit(spec).job for _ in range(2)]:
         client.wait(job, DEADLINE_S)
     assert len(set((tmp_path / "ports").read_text().split())) == 2

@@ -36,7 +36,7 @@ def test_ctrl_c_ends_a_lab_on_loopback(tmp_path: Path) -> None:
             up.send_signal(signal.SIGINT)
         assert up.wait() == 0
     hocket.await_nothing_left_of(processes)
-    gates = {path for path in gates if path.startswith("/dev/shm/hocket-")}
+    gates = {path for path in gates if path.startswith("/dev/shm/.hocket-")}
     assert gates
     assert not any(Path(path).exists() for path in gates)
 

@@ -13,7 +13,7 @@ await() {
 guest() { sbatch --parsable -w "$1" --gpus-per-node=2 -o guest-%j.out --wrap "srun hocket up"; }
 up() { [ "$(hocket servers | awk 'NR > 1 {print $1, $3}' | sort | xargs)" = "$*" ]; }
 submit() { hocket submit --accelerators 2 --process-per server "$@"; }
-trains='echo >>$0; until [ -e $0.go ]; do sleep 0.2; done'
+trains='echo of $0; echo >>$0; until [ -e $0.go ]; do sleep 0.2; done'
 
 # Slurm's controller may be out of reach, which `broken` stands for.
 mkdir bin && PATH=$PWD/bin:$PATH
@@ -40,6 +40,8 @@ touch moves.go saves.go
 third=$(guest n2) && await "up n2 up"
 hocket wait "$moves" && hocket wait "$saves"
 
+hocket logs "$stays" >log-of-the-first
 hocket down && await '[ -z "$(squeue -h)" ]'
-ls /dev/shm >in-memory
+! hocket jobs 2>with-none-left
+ls -A /dev/shm >in-memory
 ps -e -o args= >processes

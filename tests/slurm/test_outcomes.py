@@ -11,6 +11,7 @@ import pytest
 from hocket.client import Client
 from tests.agent.shim import trainer
 from tests.end_to_end.test_peers import is_ending
+from tests.known_bugs import known_bug, the_bug
 from tests.slurm.test_scripts import output, printed, submit
 from tests.waiting import DEADLINE_S, eventually
 
@@ -118,6 +119,27 @@ def test_a_script_that_requeues_itself_after_a_declined_stop_runs_again(client: 
 def test_a_step_that_cannot_be_sent_fails_the_job(client: Client, lines: str, why: str) -> None:
     ended = client.wait(submit(f"\n#SBATCH --gpus=1\n{lines}; true"), DEADLINE_S)
     assert ended.state == "failed" and why in ended.reason
+
+
+@pytest.mark.parametrize(
+    "tidying",
+    [
+        pytest.param('rm -rf "$shm"/*"$own"*', id="rm"),
+        pytest.param(
+            'find "$shm" -maxdepth 1 -name "*$own*" -exec rm -rf {} +',
+            id="find",
+            marks=known_bug("without a /dev/shm of its own, a job owns Hocket's files"),
+        ),
+    ],
+)
+def test_a_script_that_tidies_shared_memory_keeps_its_steps(client: Client, tidying: str) -> None:
+    """It spares other tests' files."""
+    names = "shm=${HOCKET_GATE%/*} own=${HOCKET_GATE##*-}"
+    job = submit(f"\n#SBATCH -G1\n{names}; touch began\n{tidying}\nsrun touch ran")
+    client.wait(job, DEADLINE_S)
+    assert Path("began").exists()
+    with the_bug():
+        assert Path("ran").exists()
 
 
 def test_a_step_gets_any_command_that_its_script_could_run(client: Client) -> None:

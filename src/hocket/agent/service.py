@@ -32,6 +32,7 @@ from hocket.agent.executor.hooks import HookCommands, HookRunner
 from hocket.agent.executor.launcher import find_launcher
 from hocket.agent.executor.limits import Limits, can_guard_ports, find_limits, vacate
 from hocket.agent.executor.orders import Host, agent_tags
+from hocket.agent.executor.ports import reserve_ports
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.executor.shim_code import shim_code
@@ -106,7 +107,8 @@ async def serve(settings: AgentSettings) -> None:
         group.create_task(routes.run())
         network = Namespace(settings.enter_network)
         interfaces = await own_interfaces(network, ipv4 or settings.address)
-        processes = ProcessRunner(host, routes, audit_lines.written, group, network.open)
+        reserve = partial(reserve_ports, settings.first_port)
+        processes = ProcessRunner(host, routes, audit_lines.written, group, network.open, reserve)
         runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, group)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
 

@@ -1,6 +1,7 @@
 """`hocket scheduler`."""
 
 import resource
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -8,7 +9,7 @@ from hocket.cli.options import SiteFolder
 from hocket.cli.signatures import Option
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
-from hocket.site.config import find_site
+from hocket.site.config import GUEST_FOLDER, find_site
 from hocket.site.identity import Identity
 from hocket.site.node_logs import start_logging
 
@@ -51,7 +52,12 @@ def scheduler(
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     tune_memory()
     start_logging(Identity.replica(replica))
+    read_left_log = None
+    if (found.folder / GUEST_FOLDER).is_dir():
+        from hocket.guest.logs import read_log
+
+        read_left_log = partial(read_log, found.folder)
     settings = ReplicaSettings(
-        found, replica, data, policy, keep_store, mount, store_quota_gib << 30
+        found, replica, data, policy, keep_store, mount, store_quota_gib << 30, read_left_log
     )
     uvloop.run(serve_until_signalled(settings))

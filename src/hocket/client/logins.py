@@ -61,7 +61,7 @@ _OF_A_LOGIN = patterns.lazy(
     r"|TERM(_PROGRAM(_VERSION)?|_SESSION_ID)?|OLDPWD|SHLVL|PS1|LS_COLORS|INVOCATION_ID"
     r"|JOURNAL_STREAM|SLURM_SUBMIT_HOST|HOCKET_UMASK"
 )
-_JOBS_COMMANDS = patterns.lazy(r"(/dev/shm|/tmp/\.hocket-\w+/tasks)/hocket-[^/:]*/bin:")
+_JOBS_COMMANDS = patterns.lazy(r"(/dev/shm|/tmp/\.hocket-\w+/tasks)/\.?hocket-[^/:]*/bin:")
 _PATH_FIELDS = "output", "error", "checkpoint"
 _PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 

@@ -10,7 +10,7 @@ import psutil
 
 KILL_TIMEOUT_S = 60.0
 
-_GATE_FILES = "/dev/shm/hocket-*"
+_GATE_FILES = "/dev/shm/.hocket-*"
 
 
 def is_alive(process: psutil.Process) -> bool:

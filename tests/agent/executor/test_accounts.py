@@ -70,8 +70,8 @@ def test_a_job_that_tidies_its_shared_memory_keeps_hockets_files(
     (tmp_path / "accounts.toml").write_text('alice = "nobody"')
     unstarted.prefix = WITH_SMALL_SHM
     unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
-    tidies = """had=$(ls /dev/shm); touch /dev/shm/own; rm -rf /dev/shm/*
-        [ "$(ls /dev/shm)" = "$had" ] && [ -w $HOCKET_GATE -a -w $HOCKET_GATE.stops ]"""
+    tidies = """had=$(ls -A /dev/shm); touch /dev/shm/own; find /dev/shm -mindepth 1 -delete
+        [ "$(ls -A /dev/shm)" = "$had" ] && [ -w $HOCKET_GATE -a -w $HOCKET_GATE.stops ]"""
     scheduler.desire(launch("1", tidies, workdir="/"))
     assert scheduler.exit_of("1").code == 0
 
@@ -86,7 +86,9 @@ def test_what_a_job_leaves_in_shared_memory_goes_with_it(
     scheduler.desire(launch("1", FILL_SHM, workdir="/"))
     assert scheduler.exit_of("1").code == 0
     scheduler.desire(
-        launch("2", "[ -s $HOCKET_GATE ] && ls /dev/shm | cut -d. -f1 | uniq | wc -l", workdir="/")
+        launch(
+            "2", "[ -s $HOCKET_GATE ] && ls -A /dev/shm | cut -d. -f1,2 | uniq | wc -l", workdir="/"
+        )
     )
     assert scheduler.exit_of("2").code == 0
     assert scheduler.log("2") == "1\n"

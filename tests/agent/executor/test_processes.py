@@ -63,7 +63,7 @@ def test_processes_get_the_environment_of_torchrun(
     assert agent.process
     parent = psutil.Process(agent.process.pid)
     eventually(lambda: not parent.children() and not list(agent.data.glob("[hw]*/*")))
-    assert not list(Path("/dev/shm").glob(name_glob(agent.tags)))
+    assert not list(Path("/dev/shm").glob(f"*{name_glob(agent.tags)}"))
     assert not agent.job_cgroups()
 
 

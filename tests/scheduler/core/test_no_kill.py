@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK
+from tests.scheduler.core.test_hangs import stall
 
 SCRIPT = JobSpec(("script",), 24, process_per="job", batch=Batch("srun train", no_kill=True))
 
@@ -31,6 +33,17 @@ def test_it_still_needs_its_first_server_and_all_if_it_saves(site, spec, server)
     name = site.run(spec, 0, 1, 2)
     site.fence(server)
     assert site.state.jobs[name].stop_cause == "failure"
+
+
+@known_bug("their stalls may still be those of the wait for the lost server")
+def test_a_hang_is_noticed_on_the_servers_that_are_left(site):
+    name = site.run(SCRIPT, 0, 1, 2)
+    site.fence(2)
+    site.wait(3600)
+    stall(site, name, 0, 1)
+    assert site.state.jobs[name].latest.rows.stalled == 2
+    with the_bug():
+        assert site.state.hung == {name}
 
 
 def test_a_loss_just_before_its_start_was_heard_stays_the_reason(site):

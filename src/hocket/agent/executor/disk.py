@@ -35,12 +35,20 @@ from hocket.agent.core.events import Audit, KeptEnd, Lifetime, TaskId
 from hocket.agent.executor import end_records, lifetimes
 from hocket.agent.executor.durable_files import replace_durably, sync
 from hocket.agent.executor.shims import Submission, format_record, parse_record
+from hocket.agent.shim.logs import SEAL, Log
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.stopwatch import Reading
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.agent.timeouts import LOG_CLOCK_SLACK_S
 from hocket.model.formats import AGENT_DISK
-from hocket.model.messages import MAX_RELEASED, RELEASED_ATTEMPTS, Exit
+from hocket.model.messages import (
+    MAX_LOG_CHUNK_BYTES,
+    MAX_RELEASED,
+    RELEASED_ATTEMPTS,
+    Exit,
+    LogChunk,
+    ReadLog,
+)
 
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
@@ -143,6 +151,15 @@ class AgentDisk:
         with suppress(OSError):
             if not any(self.log_folder(task).glob(f"{_MARK}*")):
                 (self.log_folder(task) / _mark_of(submission)).touch(0o600)
+
+    def read_log(self, request: ReadLog) -> LogChunk:
+        task, asker = TaskId(request.job, request.attempt), Submission(request.user, request.key)
+        if request.key and not self.is_log_of(task, asker, request.submitted_s):
+            return LogChunk(request.request, max(0, request.offset), b"", 0, missing=True)
+        is_sealed = ((folder := self.log_folder(task)) / SEAL).exists()
+        limit_bytes = max(0, min(request.limit_bytes, MAX_LOG_CHUNK_BYTES))
+        chunk = Log(folder, request.rank).read(request.offset, limit_bytes)
+        return LogChunk(request.request, *chunk, not folder.exists(), not is_sealed)
 
     def is_log_of(self, task: TaskId, submission: Submission, submitted_s: float | None) -> bool:
         """Format 1 made no marks. Its log is not an earlier site's if the job is the older."""

@@ -6,9 +6,13 @@ those of their steps, their `usual_ports`, and those of jobs that began here and
 Many scripts name 29500, PyTorch's default, or a port just above it. So the guarded ports lie
 further up, as do those of an agent that has accounts and no BPF. They are for jobs of one server,
 so nothing outside that server needs to reach them.
+
+The guard cannot tell a port that a job names from one that the kernel chose. So the kernel is told
+to choose none of Hocket's, where its range has been widened to reach them.
 """
 
 import errno
+import logging
 import socket
 import subprocess
 from collections.abc import Iterable
@@ -21,6 +25,8 @@ from msgspec.structs import replace
 from hocket.agent.executor.bpf import QUESTION, READ, SKIP_UNLESS_EQUAL, answer, attach, instruction
 from hocket.agent.executor.usual_ports import OFFSETS
 from hocket.agent.timeouts import CLEAR_PORT_S
+from hocket.model import words
+from hocket.model.calendar import numbers_in
 from hocket.model.messages import GANG_PORT_OFFSETS, Launch
 from hocket.model.resources import SEATS
 from hocket.model.steps import PORT_OFFSET
@@ -32,6 +38,9 @@ _CLOSED_STATES = "time-wait", "fin-wait-1", "fin-wait-2", "closing", "last-ack"
 _SOCKET_PROGRAM, _AFTER_BIND_HOOKS = 9, (12, 13)  # for IPv4 and IPv6
 _PORT = 2  # a register
 _PORT_AT = 44  # in a `bpf_sock`
+_SETTINGS = Path("/proc/sys/net/ipv4")  # these two hold for IPv6 too
+
+log = logging.getLogger(__name__)
 
 
 def with_guarded_port(launch: Launch) -> Launch:
@@ -70,6 +79,22 @@ def gang_ports(launch: Launch) -> set[int]:
 
 def _first_port(launch: Launch) -> int:
     return launch.peers[launch.node_rank].port - min(launch.places)
+
+
+def reserve_ports(first_port: int) -> None:
+    """All that an agent gives out. Call it for each task, since the range may yet be widened."""
+    last_port = first_port + max(OFFSETS.values()) + SEATS[-1]
+    try:
+        low, high = map(int, (_SETTINGS / "ip_local_port_range").read_text().split())
+        if own := range(max(low, first_port), min(high, last_port) + 1):
+            reserved = numbers_in(
+                (file := _SETTINGS / "ip_local_reserved_ports").read_text().strip()
+            )
+            if not reserved.issuperset(own):
+                file.write_text(words.ranges(reserved.union(own)))
+    except OSError as error:
+        ports = f"{first_port}-{last_port}"
+        log.warning("Add %s to ip_local_reserved_ports, or binds may fail: %s.", ports, error)
 
 
 def deny_ports(cgroup: Path, ports: Iterable[int]) -> None:

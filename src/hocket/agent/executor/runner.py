@@ -64,13 +64,12 @@ from hocket.agent.executor.ports import (
 )
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
-from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, spawn_shim
+from hocket.agent.executor.shims import ShimHandle, end_processes, spawn_shim
 from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps, tell_of_lost_peers
 from hocket.agent.executor.stop_link import StopLink
 from hocket.agent.executor.usual_ports import own_networks, own_ports, translate_ports
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
-from hocket.agent.shim.logs import SEAL, Log
 from hocket.agent.shim.orders import Json, Orders, TaskLimits
 from hocket.agent.shim.signals import BEGIN, EVICTED, GIVE_UP, SAVE, STOP
 from hocket.agent.shim.stop_orders import NEWS
@@ -81,7 +80,6 @@ from hocket.agent.telemetry.processes import cpu_of_children_s
 from hocket.agent.timeouts import ACCOUNT_AGAIN_S, OVERDUE_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
 from hocket.model.errors import HocketError
 from hocket.model.messages import (
-    MAX_LOG_CHUNK_BYTES,
     AskStep,
     Exit,
     Launch,
@@ -141,6 +139,7 @@ class ProcessRunner:
         audited: Callable[[], Awaitable[None]],
         group: asyncio.TaskGroup,
         open_socket: OpenSocket,
+        reserve_ports: Callable[[], None] = lambda: None,
     ) -> None:
         """`audited` waits until the audit file has all that was accepted so far."""
         self._audited = audited
@@ -149,7 +148,7 @@ class ProcessRunner:
         self.has_cgroups = host.cgroups is not None
         self._routes = routes
         self._group = group
-        self._open_socket = open_socket
+        self._open_socket, self._reserve_ports = open_socket, reserve_ports
         self._unaccounted = ""
         self._arranging = Lock()  # of limits, since tasks are started in threads
         self._tasks: dict[TaskId, _Task] = {}
@@ -309,19 +308,13 @@ class ProcessRunner:
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         name, disk = TaskId(request.job, request.attempt), self._host.disk
-        folder, task = disk.log_folder(name), self._tasks.get(name)
+        task = self._tasks.get(name)
         writer = task.shim.submission if task and task.shim else None
-        limit_bytes = max(0, min(request.limit_bytes, MAX_LOG_CHUNK_BYTES))
 
         def read() -> LogChunk:
             if writer:
                 disk.claim_log(name, writer)
-            asker = Submission(request.user, request.key)
-            if request.key and not disk.is_log_of(name, asker, request.submitted_s):
-                return LogChunk(request.request, max(0, request.offset), b"", 0, missing=True)
-            is_sealed = (folder / SEAL).exists()
-            chunk = Log(folder, request.rank).read(request.offset, limit_bytes)
-            return LogChunk(request.request, *chunk, not folder.exists(), not is_sealed)
+            return disk.read_log(request)
 
         return await asyncio.wrap_future(self._log_readers.submit(read))
 
@@ -505,6 +498,7 @@ class ProcessRunner:
     def _guard_port(self, launch: Launch) -> None:
         """Scripts choose ports at random, so a training loses the gangs' only beside a CPU gang."""
         with self._arranging:
+            self._reserve_ports()
             live = {it.entry.cgroup: it for it in [*self._tasks.values()] if not it.ended}
             if any(it.gang_port and it.entry.slots[0] in SEATS for it in live.values()):
                 for folder, it in live.items():

@@ -43,9 +43,9 @@ from hocket.agent.shim.shm import lend, new_tmpfs
 from hocket.agent.shim.signals import BEGIN, EVICTED, GIVE_UP, SIGNALS
 from hocket.agent.shim.tags import (
     TASK_FILES,
+    channel_path,
     file_path,
     kill_tagged,
-    name_of,
     process_ids,
     remains_of,
     remove_channel,
@@ -178,12 +178,13 @@ def spawn_shim(
             enforce(cgroup, orders["limits"])
         tmpfs = new_tmpfs() if orders["private_shm"] else os.open(TASK_FILES, os.O_PATH)
         _closed_by(always, tmpfs)
-        channel = os.open(name_of(tag), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=tmpfs)
+        name = channel_path(tag).name
+        channel = os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=tmpfs)
         _closed_by(on_failure, channel)
         on_failure.callback(remove_channel, tag)
         os.posix_fallocate(channel, 0, CHANNEL_BYTES)
         os.write(channel, pack_timing(timing))
-        lend(name_of(tag), owner_of(orders), orders["private_shm"], tmpfs)
+        lend(name, owner_of(orders), orders["private_shm"], tmpfs)
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
         files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
         files[KEPT] = kept.fileno() if kept else errors

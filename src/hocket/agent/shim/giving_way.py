@@ -84,7 +84,7 @@ def _goes_first(task: Cgroup) -> bool:
 def _free_shared_memory() -> None:
     """Both kinds are in namespaces of the task's own. Hocket's files are still needed."""
     for path in SHARED_MEMORY.iterdir():
-        if not path.name.startswith("hocket-"):
+        if not path.name.startswith(".hocket-"):
             with suppress(OSError, RecursionError):
                 try:
                     path.unlink()
