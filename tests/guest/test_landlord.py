@@ -114,3 +114,16 @@ def test_any_command_can_be_the_landlord():
 def test_a_broken_command_gives_no_word(script):
     with pytest.raises(HocketError, match="not known whether a has ended"):
         has_ended(["sh", "-c", script], "a", "me")
+
+
+@pytest.mark.parametrize(("left", "end_s"), [("59:00", 1800.0), ("UNLIMITED", None)])
+def test_its_own_lease(squeue, left, end_s):
+    squeue(f"10 PENDING 1:00 N/A\n9 RUNNING {left} 1800 n[1-2]\n")
+    assert landlord.lease_of_step(OWN.name, "n1") == (end_s, {"n1", "n2"})
+
+
+@pytest.mark.parametrize("rest", ["", "RUNNING 1 1", "RUNNING 1 1 n[1-", "RUNNING 1 1 n2"])
+def test_no_node_is_lost_by_a_list_without_the_asker(squeue, rest):
+    squeue(f"9 {rest}")
+    with pytest.raises(HocketError, match="did not show"):
+        landlord.lease_of_step(OWN.name, "n1")

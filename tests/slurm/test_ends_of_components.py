@@ -86,6 +86,15 @@ def test_a_step_that_follows_its_peer_in_another_component_awaits_the_word(
     assert Path("published").exists() == goes_on
 
 
+def test_a_tasks_own_srun_ends_well_beside_a_step_in_another_component(client: Client) -> None:
+    sizes = "#SBATCH -N2 --gpus-per-node=8\n#SBATCH hetjob\n#SBATCH -n1"
+    beside = "srun --het-group=1 sh -c 'touch began; until [ -e done ]; do sleep 0.1; done' &"
+    inner = "until [ -e began ]; do sleep 0.1; done; srun -r1 -N1 -n1 srun --overlap -N1 -n1 true"
+    job = sbatch(f"\n{sizes}\n{beside}\n{inner}; echo $? >done; wait")
+    client.wait(job, DEADLINE_S)
+    assert Path("done").read_text() == "0\n", Path("err").read_text()
+
+
 def later(client: Client, job: str):
     return client.status(job).parts[1:]
 

@@ -106,6 +106,8 @@ def _teller(pid: int) -> Teller:
 
 def _goes_on(part: int) -> bool:
     """No shim of a component signals its processes before all of them know that it ends."""
+    if f"HOCKET_ADDRESSES{OF_A_COMPONENT}{part}" not in os.environ:
+        return True  # this is no script's srun, but a task's on another server
     with suppress(Refused, OutcomeUnknown):
         return not _shim_on(0, part).tell("asking", steps.News("asking")).is_ending
     return False

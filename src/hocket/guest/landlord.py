@@ -12,6 +12,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -87,11 +88,12 @@ def lease_of_step(name: str, node: str) -> Lease | None:
     if not _slurms_own("squeue"):
         return None
     job = Step.named(name).job
-    for number, state, left, end, *nodes in _squeue(f"--jobs={job}", "--format=%A %T %L %e %N"):
-        names = frozenset(hostlist.expand("".join(nodes)) if number == job and nodes else ())
-        if state == "RUNNING" and node in names:
-            has_end = end.isdecimal() and left != "UNLIMITED"
-            return Lease(float(end) if has_end else None, names)
+    for row in _squeue(f"--jobs={job}", "--format=%A %T %L %e %N"):
+        with suppress(ValueError):
+            number, state, left, end, nodes = row
+            if (number, state) == (job, "RUNNING") and node in (names := hostlist.expand(nodes)):
+                has_end = end.isdecimal() and left != "UNLIMITED"
+                return Lease(float(end) if has_end else None, frozenset(names))
     raise HocketError(f"squeue did not show the job {job} as running on {node}")
 
 
