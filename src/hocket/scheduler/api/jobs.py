@@ -304,6 +304,8 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
 
 async def _fetch(replica: Replica, number: int, read: ReadLog) -> LogChunk:
     if replica.state.servers[number].removed:  # its agent is never let in again
+        if replica.read_left_log:
+            return await asyncio.to_thread(replica.read_left_log, number, read)
         return LogChunk(0, max(0, read.offset), b"", 0, missing=True)
     if (chunk := await replica.read_log(number, read)) is None:
         how = "is silent" if replica.state.servers[number].replica is None else "did not answer"
