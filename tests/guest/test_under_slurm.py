@@ -64,6 +64,7 @@ def test_a_guest_fences_on_slurms_word_alone_and_keeps_its_queue(tmp_path):
     }
     assert runs == {"moves": 2, "stays": 1, "waits": 1, "saves": 2}
     assert (tmp_path / "srun").read_text().endswith("/hocket\n")
+    assert (tmp_path / "in-a-hook").read_text().endswith("/hocket\n")
     assert (tmp_path / "log-of-the-first").read_text() == "of stays\n"
     assert "only while an allocation runs" in (tmp_path / "with-none-left").read_text()
     assert not (tmp_path / "in-memory").read_text()

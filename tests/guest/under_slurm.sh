@@ -10,7 +10,8 @@ await() {
         sleep 0.5
     done
 }
-guest() { sbatch --parsable -w "$1" --gpus-per-node=2 -o guest-%j.out --wrap "srun hocket up"; }
+guest() { sbatch --parsable -w "$1" --gpus-per-node=2 -o guest-%j.out --wrap "srun hocket up $hook"; }
+hook="--prolog \"sh -c 'readlink \\\$(command -v squeue) >$PWD/in-a-hook'\""
 up() { [ "$(hocket servers | awk 'NR > 1 {print $1, $3}' | sort | xargs)" = "$*" ]; }
 submit() { hocket submit --accelerators 2 --process-per server "$@"; }
 trains='echo of $0; echo >>$0; until [ -e $0.go ]; do sleep 0.2; done'

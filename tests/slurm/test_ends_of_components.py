@@ -118,6 +118,14 @@ def test_an_end_that_begins_in_the_script_warns_all_its_tasks_once(
     assert Path("warned0").read_text() == Path("warned1").read_text() == "\n"
 
 
+def test_a_component_that_awaits_its_script_is_pending_for_its_time_limit(client: Client) -> None:
+    job = sbatch(f"\n{SHAPES['two'][0]} -t 0:01\nuntil [ -e go ]; do sleep 0.1; done", "-t 10")
+    eventually(lambda: later(client, job)[0].state == "held")
+    assert printed(f"squeue -h -j {job}+1 -o %r") == "TimeLimit"
+    Path("go").touch()
+    client.wait(job, DEADLINE_S)
+
+
 def test_a_follower_waits_for_its_last_task(client: Client, script: str) -> None:
     slow = "trap 'touch told; until [ -e go ]; do sleep 0.1; done; exit' TERM"
     job = sbatch(f'{script}train "{slow}; touch began; sleep 600 & wait"')

@@ -117,6 +117,8 @@ def reason(job: JobSummary) -> str:
         return _REASONS.get(state(job), "None")
     if job.holds:
         return "JobHeldUser" if job.holds == ("user",) else "JobHeldAdmin"
+    if job.part and job.state == "held" and not job.awaited:  # until its script ends
+        return "TimeLimit"
     return "Dependency" if job.awaited else "JobArrayTaskLimit"
 
 

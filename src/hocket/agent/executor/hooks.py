@@ -23,6 +23,7 @@ from hocket.agent.executor.accounts import Accounts, MissingAccount
 from hocket.agent.executor.batch import account_variables
 from hocket.agent.executor.devices import Devices
 from hocket.agent.executor.disk_calls import in_own_thread
+from hocket.agent.executor.guests import apart_from_the_landlord
 from hocket.gate.job_servers import fits
 from hocket.model import hostlist
 from hocket.model.arrays import split_id
@@ -114,6 +115,7 @@ class HookRunner:
             os.write(result, b"0")
             return
         site = {"HOCKET_SITE": str(self._commands.site)} if self._commands.site else {}
+        variables = {**variables, **apart_from_the_landlord(os.environ.get("PATH", os.defpath))}
         with output.open("wb") as printed:
             subprocess.run(
                 ["sh", "-c", _PARENT, hook, f"{self._commands.timeout_s:f}", *command],

@@ -17,7 +17,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from hashlib import blake2b
 from pathlib import Path
 
-FOLDER = Path("/dev/shm")
+FOLDER = Path(os.environ.get("HOCKET_GUEST_FILES", "/dev/shm"))  # a guest leaves nothing on a node
 _PREFIX = "hocket.replica."
 _MARK = struct.Struct("QQ")  # an epoch and a position; a restore lowers only the second
 _NAME = slice(_MARK.size, _MARK.size + 16)
