@@ -6,4 +6,4 @@
 
 **Fix.** It reads the clock first.
 
-**Test.** `test_also_if_it_was_paused_between_a_look_at_its_task_and_one_at_the_clock` pauses it just there.
+**Test.** `test_also_if_it_was_paused_at_the_worst_moment` pauses it just there.

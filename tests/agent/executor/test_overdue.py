@@ -108,15 +108,15 @@ def test_a_shim_that_is_only_paused_is_woken_and_tells_of_a_success(unstarted, s
     assert scheduler.exit_of("1").is_success
 
 
-PAUSES_AFTER_A_LOOK = """
+PAUSES_AFTER = """
 from hocket.agent.executor import shim_code
 PAUSE = '''
-def pausing(self, sound=Shim._is_over):
+def pausing(self, sound={0}):
     import os, signal
-    is_over, Shim._is_over = sound(self), sound
+    result, {0} = sound(self), sound
     os.kill(os.getpid(), signal.SIGSTOP)
-    return is_over
-Shim._is_over = pausing
+    return result
+{0} = pausing
 '''
 class Loader(shim_code.SourceFileLoader):
     def get_code(self, name):
@@ -126,10 +126,13 @@ shim_code.SourceFileLoader = Loader
 """
 
 
-def test_also_if_it_was_paused_between_a_look_at_its_task_and_one_at_the_clock(
-    unstarted, scheduler
-):
-    unstarted.program = PAUSES_AFTER_A_LOOK + unstarted.program
+@pytest.mark.parametrize(
+    "after",
+    ["Shim._is_over", "Children.start"],
+    ids=["before a look at the clock", "before its first word"],
+)
+def test_also_if_it_was_paused_at_the_worst_moment(unstarted, scheduler, after):
+    unstarted.program = PAUSES_AFTER.format(after) + unstarted.program
     unstarted.start(scheduler)
     command = "sh", "-c", "until grep -q stopped /proc/$PPID/status; do sleep 0.05; done"
     scheduler.desire(launch(command=command, grace_s=600, time_limit_s=10))

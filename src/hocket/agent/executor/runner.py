@@ -603,7 +603,12 @@ async def _first_ring(shim: ShimHandle, called_off: asyncio.Future[None]) -> Non
     """One that is late after its start was called off counts as started, so it can be stopped."""
     rung = asyncio.create_task(_readable(shim.bell))
     try:
-        await _either(rung, called_off)
+        while not (rung.done() or called_off.done()):
+            await _either(rung, called_off, within_s=OVERDUE_S)
+            if rung.done():
+                return
+            if await asyncio.to_thread(shim.descendants):
+                shim.send(signal.SIGCONT)  # if it is paused, its task runs with no time limit
         with suppress(TimeoutError):
             async with asyncio.timeout(OVERDUE_S):
                 await rung
@@ -635,8 +640,8 @@ def _has_no_writer(pipe: int) -> bool:
     return bool(poll.poll(0))
 
 
-async def _either(*futures: asyncio.Future[Any]) -> None:
-    await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+async def _either(*futures: asyncio.Future[Any], within_s: float | None = None) -> None:
+    await asyncio.wait(futures, timeout=within_s, return_when=asyncio.FIRST_COMPLETED)
 
 
 async def _readable(descriptor: int) -> None:
