@@ -258,4 +258,5 @@ def _shown(job: api.JobSummary) -> dict[str, Any]:
     seen = msgspec.structs.replace(
         seen, accelerator_s=job.accelerator_s, core_s=job.core_s, lasted_s=lasted_s
     )
+    seen = msgspec.structs.replace(seen, is_measured=not job.charged_at_least)
     return {"job": job.job, "seen": seen}

@@ -121,6 +121,7 @@ class Seen(Struct, frozen=True, omit_defaults=True):
     time_limit_s: float | None = None
     accelerator_s: float = 0.0  # charged for the attempts that have ended
     core_s: float = 0.0  # likewise
+    is_measured: bool = False  # that charge is not shown as only the least
     lasted_s: float | None = None  # by its dates, from its last start until its end
 
 

@@ -102,12 +102,20 @@ OLD_DISK = Fault("old disk", 4.0, 6.0, servers=(0,))
 LATE_OLD_DISK = [Fault(kind, 500.0, 515.0, servers=(0,)) for kind in ("power cut", "old disk")]
 CLOCK_STEP = Fault("clock step", 3.0, 6.0, replicas=(0, 1))
 ORDERED = Verdict(0, 1.9, "accept", "boot", 1, 1, (AuditedLaunch("1", 1, 1, None, False),))
+BACK = Verdict(0, 9.0, "accept", "next boot", 1, 2, (AuditedLaunch("2", 1, 1, None, False),))
+RETURNED = [ORDERED, CUT, FENCE, BACK]
 BOOKS = [Charged("default", at_s, at_s, at_s, booked_s=9.0) for at_s in (9.0, 10.0)]
 REBOOT = Fault("power cut", 4.0, 6.0, servers=(0,))
 
 # The checker, what it must say, and the history. With no words it must say nothing.
 CASES: list[tuple[str, str, Sequence[Record]]] = [
-    ("shares", "", [*costing(4.0)[:-1], FENCE, charged(4.5, late_s=0.5)]),
+    ("shares", "", [*costing(4.0)[:-1], ORDERED, FENCE, charged(4.5, late_s=0.5)]),
+    ("shares", "", [*costing(0.5)[:-1], *RETURNED, charged(2.5, late_s=2.0)]),
+    ("shares", "later charged 0.0", [*costing(0.5), *RETURNED]),
+    ("shares", "later charged 4.0", [*costing(0.5)[:-1], *RETURNED, charged(4.5, late_s=4.0)]),
+    ("shares", "", [*costing(0.5), *RETURNED, Fault("empty disk", 7.0, 8.0, servers=(0,))]),
+    ("shares", "1 was charged 0.5", [*costing(0.5, is_measured=True), CUT, FENCE]),
+    ("shares", "1 was charged 0.5", [*costing(0.5, is_measured=True), OUTAGE, REBOOT, FENCE]),
     ("shares", "was charged 4.5", [*costing(4.0)[:-1], FENCE, charged(4.5)]),
     ("shares", "later charged", [*costing(4.0)[:-1], charged(4.5, late_s=0.5)]),
     ("shares", "later charged", [*costing(4.0)[:-1], FENCE, charged(44.0, late_s=40.0)]),

@@ -1,6 +1,8 @@
 """Usage is true: each job's charge fits the outside records, and the books are the sum of those.
 
 What is booked never falls. The rest is an estimate for running jobs, which may.
+A fenced task may be short only while its job says so, and its user pays the rest once its server
+is back with its disk.
 """
 
 import math
@@ -37,7 +39,8 @@ def usage_is_charged_once(history: History) -> Iterator[str]:
             yield from _wrong_sums(history, charges[-1])
     for key, order in history.orders.items() if books else ():
         if (end := history.end_of(key)) and not order.elements:
-            least_s, most_s = _least_s(history, key), _most_s(history, key)
+            least_s = _least_s(history, key, math.inf if end.is_measured else -math.inf)
+            most_s = _most_s(history, key)
             charged_s = _charge_s(end, bool(order.cores))
             yield from _wrong_charge(f"{key} was charged", charged_s, least_s, most_s)
 
@@ -66,13 +69,14 @@ def _wrong_sums(history: History, last: Charged) -> Iterator[str]:
     )
     ends = {key: end for key in own if (end := history.end_of(key))}
     sum_s = sum(_charge_s(end, last.of_cores) for end in ends.values()) + last.late_s
-    unpaid_s = sum(
-        _most_s(history, key) - _charge_s(end, last.of_cores)
-        for key, end in ends.items()
-        if last.late_s and bool(history.orders[key].cores) == last.of_cores
-        if _met_a_fence(history, key)
-    )
-    yield from _wrong_charge(f"{last.tenant} was later charged", last.late_s, 0.0, unpaid_s)
+    least_s = most_s = 0.0
+    for key, end in ends.items():
+        if bool(history.orders[key].cores) == last.of_cores and _met_a_fence(history, key):
+            charged_s = _charge_s(end, last.of_cores)
+            least_s += max(0.0, _least_s(history, key, last.sent_s) - charged_s)
+            if not end.is_measured:
+                most_s += min(_most_s(history, key) - charged_s, _most_unrecorded_s(history, key))
+    yield from _wrong_charge(f"{last.tenant} was later charged", last.late_s, least_s, most_s)
     if last.held:
         yield f"{last.tenant} is still charged for {last.held} accelerators at the end"
     yield from _wrong_charge(f"{last.tenant} was charged", last.accelerator_s, sum_s, sum_s)
@@ -109,9 +113,21 @@ def _has_true_dates(history: History, key: str) -> bool:
     return not any(each.began_s < to_s and each.ended_s + CLOCKS_KEPT_S > from_s for each in steps)
 
 
-def _was_fenced(history: History, server: int, from_s: float, to_s: float) -> bool:
+def _fences_s(history: History, server: int, from_s: float, to_s: float) -> list[float]:
     fences = *history.fences, *history.power_offs
-    return any(each.server == server and from_s <= each.at_s <= to_s for each in fences)
+    return [it.at_s for it in fences if it.server == server and from_s <= it.at_s <= to_s]
+
+
+def _was_fenced(history: History, server: int, from_s: float, to_s: float) -> bool:
+    return bool(_fences_s(history, server, from_s, to_s))
+
+
+def _back_s(history: History, server: int, after_s: float) -> float:
+    """When it was next given a job, so that its new agent had told all that it knew."""
+    later = (it for it in history.verdicts_on[server] if it.verdict == "accept")
+    firsts_s = history.first_ordered_s
+    news = (it for it in later for one in it.launches if firsts_s[one.job, one.attempt] > after_s)
+    return min((it.at_s for it in news), default=math.inf)
 
 
 def _met_a_fence(history: History, key: str) -> bool:
@@ -127,30 +143,50 @@ def _met_a_restart(history: History, from_s: float, to_s: float) -> bool:
     return any(it.began_s < to_s and it.ended_s + CLOCKS_KEPT_S > from_s for it in faults)
 
 
-def _least_s(history: History, key: str) -> float:
-    """Its processes' lives, as far as a record of them reached the scheduler."""
-    return sum(
-        (history.orders[key].cores or len(it.started.slots))
-        * max(0.0, _recorded_until_s(history, it) - it.started.at_s)
-        for it in history.processes_of[key]
-    )
+def _least_s(history: History, key: str, back_by_s: float) -> float:
+    """Its processes' lives, with the records of the fenced servers that were back by then."""
+    return sum(_recorded_s(history, it, back_by_s) for it in history.processes_of[key])
 
 
-def _recorded_until_s(history: History, process: Process) -> float:
+def _recorded_s(history: History, process: Process, back_by_s: float) -> float:
+    size = history.orders[process.started.key].cores or len(process.started.slots)
+    return size * max(0.0, _recorded_until_s(history, process, back_by_s) - process.started.at_s)
+
+
+def _most_unrecorded_s(history: History, key: str) -> float:
+    """What its fenced tasks can have used, beyond what is charged with no record."""
+    order, total_s = history.orders[key], 0.0
+    size = order.cores or (SLOTS if order.servers > 1 else order.processes)
+    for (job, attempt), servers in history.ordered_to.items():
+        if history.key_of.get(job) != key:
+            continue
+        from_s = history.first_ordered_s[job, attempt] - history.setup.slack_s
+        for server in servers:
+            if fences_s := _fences_s(history, server, from_s, history.over_s(key, attempt)):
+                there = (it for it in history.gang(key, attempt) if it.started.server == server)
+                paid_s = sum(_recorded_s(history, it, -math.inf) for it in there)
+                total_s += size * (max(fences_s) + history.setup.slack_s - from_s) - paid_s
+    return total_s
+
+
+def _recorded_until_s(history: History, process: Process, back_by_s: float) -> float:
     started, last_s = process.started, process.last_sign_s
     over_s = history.over_s(started.key, started.attempt)
+    fences_s = _fences_s(history, started.server, started.at_s, over_s)
+    is_unrecorded = bool(fences_s)
+    if fences_s and (back_s := _back_s(history, started.server, max(fences_s))) <= back_by_s:
+        is_unrecorded, last_s, over_s = False, min(last_s, *fences_s), max(over_s, back_s)
 
     def met(kinds: list[FaultKind]) -> bool:
         return bool(history.struck([started.server], started.at_s, over_s, kinds))
 
-    was_fenced = _was_fenced(history, started.server, started.at_s, over_s)
-    if not (was_fenced or met(_ENDS_A_SHIM)):
+    if not (fences_s or met(_ENDS_A_SHIM)):
         return last_s
     if aging := history.struck([started.server], started.at_s, over_s, _AGES_A_RECORD):
         kept_s = min(started.at_s if it.kind == "old disk" else it.began_s for it in aging)
         heard_s = min([last_s, *(it.began_s for it in _last_faults(history, process))])
         last_s = min(last_s, max(kept_s, heard_s - BELIEVED_S))
-    if aging or was_fenced or met(_STOPS_A_RECORD):
+    if aging or is_unrecorded or met(_STOPS_A_RECORD):
         last_s = min(last_s, _unheard_from_s(history, process))
     return last_s - PROMISED_S
 

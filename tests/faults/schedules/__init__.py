@@ -165,6 +165,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "reservation": calendar.reservation,
     "extension": calendar.extension,
     "only-server-lost": sharing.only_server_lost,
+    "fenced-and-back": sharing.fenced_and_back,
     "step-and-restarts": sharing.step_and_restarts,
     "step-and-lost-server": sharing.step_and_lost_server,
     "array-and-restore": sharing.array_and_restore,
@@ -253,7 +254,7 @@ WITH_CGROUPS = ["forged-tags"]
 # They need a cluster with two pools, fair share, and the load that goes with those.
 SHARING = [
     *("array-and-failovers", "dependencies-in-outage", "racing-holds", "reservation", "extension"),
-    *("only-server-lost", "step-and-restarts", "step-and-lost-server"),
+    *("only-server-lost", "fenced-and-back", "step-and-restarts", "step-and-lost-server"),
 ]
 SHARING_RESTORED = {"array-and-restore": {"P1", "P9", "P10", "P15", "shares"}}
 

@@ -24,6 +24,7 @@ from tests.faults.shared_load import LONG_LIMIT_S, NARROW, SHORT_OF_TIME, narrow
 SWEEP = Order(life_s=0.3, priority=URGENT, elements=130)  # more than are queued at once
 LIMITED_SWEEP = Order(life_s=2.0, priority=URGENT, elements=30, at_once=3)
 RACERS = 16
+UNHEARD_S = 8.0  # well beyond what a lost task's charge may be off by
 
 
 def array_and_failovers(scene: Scene) -> None:
@@ -99,6 +100,21 @@ def only_server_lost(scene: Scene) -> None:
     scene.until(waiting, "queued", "starting")
     faults.restart(rig.lab.agents[only])
     scene.starts(job.key, 2)
+
+
+def fenced_and_back(scene: Scene) -> None:
+    """A task runs on with no agent, and fails at a fence. Its server then brings its record."""
+    rig, faults = scene.rig, scene.faults
+    only, *others = scene.draws.sample(narrow := narrow_servers(rig.lab.cluster), len(narrow))
+    order = replace(RESIDENT, pool=NARROW, exclude=tuple(others), restarts=0, tenant="vision")
+    job, _ = scene.run(order)
+    faults.kill_agent(only)
+    scene.wait(UNHEARD_S)
+    faults.cut_power([only])
+    faults.fence(only)
+    scene.until_finished(job)
+    faults.restart(rig.lab.agents[only])
+    scene.until_finished(scene.submit(replace(order, life_s=0.5)))
 
 
 def step_and_restarts(scene: Scene) -> None:

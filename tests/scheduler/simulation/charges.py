@@ -12,14 +12,17 @@ from dataclasses import dataclass
 
 from hocket.scheduler.core.state.commands import (
     Attached,
+    Detached,
     Fence,
     Progressed,
     Reported,
     Restored,
+    RollCalled,
 )
 from tests.scheduler.simulation.nodes import START_S
 
 PROMISED_S, ROUNDING_S = 1.0, 1e-3
+OUTAGE_S = 4.9  # a longer gap between two entries may count as one
 
 
 @dataclass
@@ -34,6 +37,7 @@ class _Life:
     width: int = 0  # of its attempt
     has_record: bool = False
     booked_s: float | None = None  # if it was its attempt's only task, and was fenced
+    paid_s: tuple[float, float] | None = None  # at least and at most, until its record comes
     was_cut_off: bool = False  # by a loss of power
 
 
@@ -47,6 +51,7 @@ class Charges:
         ] = {}  # sizes, booked after a restore with no record
         self._entries_s = 0.0, 0.0  # when the last two were written
         self._has_true_dates = True
+        self._dated_s, self._outage_s = math.inf, 0.0  # the latter since the last roll call
         self._early_s: dict[float, float] = {}  # by when an entry was written: its date's error
 
     def began(self, server, launch) -> None:
@@ -62,14 +67,17 @@ class Charges:
         self._entries_s = earliest_s, latest_s = self._entries_s[1], self._timeline.now_s
         is_true = earliest_s - ROUNDING_S <= entry.at_s - START_S <= latest_s + ROUNDING_S
         self._has_true_dates &= is_true
+        gap_s, self._dated_s = entry.at_s - self._dated_s, entry.at_s
+        self._outage_s += gap_s if gap_s > OUTAGE_S else 0.0
         if entry.at_s in self._timeline.early_s:
             self._early_s[latest_s] = self._timeline.early_s[entry.at_s]
 
     def before(self, state) -> None:
         self._jobs = {job.id: job for job in state.placed()}
         self._servers = list(state.servers)
+        self._unfinished = {job.id for job in state.jobs.values() if not job.is_finished}
         self._all_jobs = dict(state.jobs) if state.ledger.restored_s else {}
-        self._booked = _booked(state)
+        self._booked, self._late_s = _booked(state), _late_s(state)
         self._totals_s = {job.id: _total_s(job) for job in state.jobs.values() if job.attempt}
 
     def after(self, state, command) -> None:
@@ -77,10 +85,7 @@ class Charges:
         assert all(booked[key] >= was for key, was in self._booked.items()), "usage: it fell"
         for job in state.placed():
             self._placed_s.setdefault((job.id, job.attempt), self._entries_s[0])
-        for number, (old, new) in enumerate(zip(self._servers, state.servers, strict=False)):
-            for task in old.tasks if old.replica is not None and new.replica is None else ():
-                silent_s = self._entries_s[0] - new.found_silent_after.lasted_s
-                self._life(number, task.job, task.attempt).silent_s = silent_s
+        self._note_silences(state, command)
         for number, server in enumerate(state.servers) if isinstance(command, Restored) else ():
             for task in server.tasks:
                 self._life(number, task.job, task.attempt).has_record = False
@@ -90,6 +95,7 @@ class Charges:
         if isinstance(command, Reported) and command.server in state.changes.servers:
             self._note_report(command)
             self._check_late_records(state, command)
+        self._check_late_hours(state, command)
         self._note_bulk(state, command)
         adopted = {it for it in state.changes.replaced if self._was_adopted(state.jobs.get(it))}
         only_marks = isinstance(command, Restored) and not any(it.departed for it in self._servers)
@@ -98,9 +104,18 @@ class Charges:
             self._check_adoption(self._all_jobs.get(name), state.jobs[name])
         for name in self._jobs.keys() & set(state.changes.ended) - adopted:
             charged_s = self._check_booking(old := self._jobs[name], state.jobs[name])
+            self._note_fenced(state, old, charged_s)
             number, *others = old.placement.servers
             if not others and state.servers[number].fenced is not None:
                 self._life(number, name, old.attempt).booked_s = charged_s
+
+    def _note_silences(self, state, command) -> None:
+        for number, (old, new) in enumerate(zip(self._servers, state.servers, strict=False)):
+            for task in old.tasks if old.replica is not None and new.replica is None else ():
+                silent_s = self._entries_s[0] - self._outage_s * isinstance(command, Detached)
+                self._life(number, task.job, task.attempt).silent_s = silent_s
+        if isinstance(command, RollCalled):
+            self._outage_s = 0.0
 
     def _was_adopted(self, job) -> bool:
         old = job and self._all_jobs.get(job.id)
@@ -179,6 +194,37 @@ class Charges:
             self._counts["late records that raised a charge"] += paid_s > life.booked_s
             life.booked_s = None
 
+    def _note_fenced(self, state, job, charged_s) -> None:
+        """What each task with no record can have paid, given the bounds of the others."""
+        lives = {n: self._life(n, job.id, job.attempt) for n in job.placement.servers}
+        bounds = {n: self._bounds_s(job, life) for n, life in lives.items()}
+        for number, life in lives.items():
+            if life.size and not life.has_record and state.servers[number].state == "fenced":
+                others = [it for n, it in bounds.items() if n != number]
+                least_s = max(bounds[number][0], charged_s - sum(most for _, most in others))
+                life.paid_s = least_s, charged_s - sum(least for least, _ in others)
+
+    def _check_late_hours(self, state, command) -> None:
+        """A user pays once for what the records of a finished job's fenced tasks add."""
+        least_s = most_s = 0.0
+        if isinstance(command, Reported) and command.server in state.changes.servers:
+            number, status = command.server, command.status
+            is_back = state.servers[number].incarnation != self._servers[number].incarnation
+            for seen in (*status.ended, *status.tasks) if is_back else ():
+                life = self._life(number, seen.job, seen.attempt)
+                paid_s, life.paid_s = life.paid_s, None
+                if paid_s and seen.ran_s and seen.job not in self._unfinished:
+                    ran_s = min(life.ended_s, self._timeline.now_s) - life.began_s
+                    told_s = ran_s - PROMISED_S * life.was_cut_off if seen.exit else 0.0
+                    least_s += life.size * max(0.0, told_s - paid_s[1])
+                    most_s += life.size * max(0.0, ran_s - paid_s[0])
+        if not state.ledger.restored_s:
+            late_s = _late_s(state) - self._late_s
+            assert least_s - 10 * ROUNDING_S <= late_s <= most_s + 10 * ROUNDING_S, (
+                f"usage: late hours rose by {late_s:.2f} s for {least_s:.2f} to {most_s:.2f}"
+            )
+            self._counts["late hours that were due"] += least_s > 0
+
     def _check_booking(self, old, job) -> float:
         lives = [self._life(server, old.id, old.attempt) for server in old.placement.servers]
         size = (old.accelerators or old.cores) / len(lives)
@@ -234,6 +280,11 @@ def _unbooked(job) -> int:
 
 def _total_s(job) -> float:
     return job.totals.accelerator_s + job.totals.core_s
+
+
+def _late_s(state) -> float:
+    accounts = state.ledger.accounts.values()
+    return sum(it.late_s + it.late_core_s for account in accounts for it in account.spent.values())
 
 
 def _booked(state) -> Counter:
