@@ -1,12 +1,12 @@
 """A backup's snapshot is written a few chunks at a time."""
 
 import asyncio
-from contextlib import suppress
 from functools import partial
 from itertools import count
 from random import Random
 from unittest.mock import AsyncMock, patch
 
+import pytest
 from msgspec.structs import replace
 
 from hocket.model.errors import HocketError
@@ -20,7 +20,6 @@ from hocket.scheduler.replication.log import decode_entry
 from hocket.store import layout
 from hocket.store.managed import seed
 from hocket.store.managed.seed import VALUES_A_WRITE, with_lone_etcd
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_digest import digest
 
@@ -79,7 +78,6 @@ def test_a_backup_leaves_out_an_entry_that_was_voided(tmp_path):
     assert (state.ledger.position, state.ledger.voids) == (void.position, 1)
 
 
-@known_bug("no digest is in the log, and nothing else is compared with the replay")
 def test_a_replay_that_goes_wrong_once_makes_no_wrong_backup(tmp_path):
     (site := Driver()).submit(JobSpec(("train",)))
     entries = zip(map(layout.entry_key, count(1)), site.entries, strict=False)
@@ -92,9 +90,9 @@ def test_a_replay_that_goes_wrong_once_makes_no_wrong_backup(tmp_path):
     async def replay(folder):
         await seed.etcdctl(folder, "alarm", "list")
         await seed.write(folder, ((key, layout.seal(key, entry)) for key, entry in entries))
-        return await backup._replay(folder)
+        await backup._replace_the_log(tmp_path / "backup", folder)
 
-    with patch.object(backup, "apply", apply_with_bad_memory), suppress(HocketError):
-        state = asyncio.run(with_lone_etcd(tmp_path, None, replay))
-        with the_bug():
-            assert digest(state) == digest(site.state)
+    is_refused = pytest.raises(HocketError, match="two replays")
+    with patch.object(backup, "apply", apply_with_bad_memory), is_refused:
+        asyncio.run(with_lone_etcd(tmp_path, None, replay))
+    assert not (tmp_path / "backup").exists()

@@ -2,7 +2,8 @@
 
 What a log means depends on the rules of the release that wrote it. A snapshot is only data, which
 any later release can migrate. It is made here from the copy, so no replica's memory has a part in
-it. The history follows, from the replicas. The file is still one that etcd's own tools can restore.
+it, and twice, since this one's may be bad. The history follows, from the replicas.
+The file is still one that etcd's own tools can restore.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.digest import Digester
 from hocket.scheduler.core.state.sealing import PUBLIC_KEYS, Keys
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.history import backup_file, copying
@@ -117,7 +119,7 @@ def _publish(draft: Path, target: Path) -> None:
 
 async def _replace_the_log(target: Path, folder: Path, keys: Keys = PUBLIC_KEYS) -> Span:
     etcdctl = partial(seed.etcdctl, folder)
-    if (state := await _replay(folder, keys)).ledger.position:
+    if (state := await _checked_replay(folder, keys)).ledger.position:
         state.logins.seal_the_rest(keys)
         await etcdctl("alarm", "disarm")  # the store may be full
         for prefix in layout.LOG_PREFIX, layout.CHUNK_PREFIX:
@@ -127,6 +129,20 @@ async def _replace_the_log(target: Path, folder: Path, keys: Keys = PUBLIC_KEYS)
         await etcdctl("defrag")
     await etcdctl("snapshot", "save", target)
     return Span.of(state.ledger.history)
+
+
+async def _checked_replay(folder: Path, keys: Keys) -> State:
+    """No replica has compared this state with its own, so a second replay is its witness."""
+    expected = _digest(await _replay(folder, keys))
+    if _digest(state := await _replay(folder, keys)) != expected:
+        raise HocketError("two replays of it differ, so check this machine's memory")
+    return state
+
+
+def _digest(state: State) -> int:
+    for _ in (digester := Digester()).take(snapshot.Image(state)):
+        pass
+    return digester.digest()
 
 
 async def _replay(folder: Path, site_keys: Keys = PUBLIC_KEYS) -> State:
