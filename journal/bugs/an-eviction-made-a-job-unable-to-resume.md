@@ -10,7 +10,7 @@
 
 Falling back inside Lightning's load was weighed and dropped. The script has by then seen that `path` exists, and may have skipped loading its pretrained weights.
 
-Still open: the marked checkpoint of a finished training is its result, so an attempt that follows refuses it.
+A finished training's marked checkpoint was [mended later](a-finished-training-could-not-run-again.md).
 
 **Cost:** A job with no sound checkpoint starts again from nothing, where it used to fail. The disk holds one more checkpoint meanwhile.
 

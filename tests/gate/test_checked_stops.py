@@ -272,8 +272,8 @@ def test_the_replay_passes_a_step_that_reads_what_another_program_writes(tmp_pat
     assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
 
 
-def test_the_replay_passes_a_step_that_depends_on_the_clock(tmp_path):
-    habit = "import time\nbegan = (folder / 'train.py').stat().st_mtime\n"
+def test_the_replay_passes_a_step_that_is_said_to_depend_on_the_clock(tmp_path):
+    habit = "import time\nharmless.append('clock')\nbegan = (folder / 'train.py').stat().st_mtime\n"
     habit += "def in_step(model): return 1e3 * (time.time() - began)"
     assert not run(tmp_path, script("habits", "Lightning", habit), [4]).error
 

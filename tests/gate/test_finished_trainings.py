@@ -51,7 +51,9 @@ def test_a_kill_in_the_last_hook_loses_no_training(tmp_path, habit):
 @pytest.mark.parametrize("name", BEFORE_A_KILL)
 def test_nor_is_any_lost_if_that_hook_may_need_what_was_not_saved(tmp_path, name):
     habit = KILLED + BEFORE_A_KILL[name]
-    assert f"harmless=['{name}']" in run(tmp_path, fit(habit)).error
+    assert judge(tmp_path / "own", fit(habit), [[]]) == ("exact", "")
+    run(tmp_path, fit(habit), most_attempts=1)
+    assert f"harmless=['{name}']" in run(tmp_path, fit(habit), job_id="2").error
     job = run(tmp_path, fit(f"{habit}\nharmless.append({name!r})"))
     assert (job.steps, job.error) == (0, "")
 

@@ -6,7 +6,6 @@ from tests.gate.attempts import run
 from tests.gate.corpus import script
 from tests.gate.test_checked_stops import COUNT, both
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
@@ -68,13 +67,14 @@ def in_step(model):
 
 
 @both
-@known_bug("a finished training's marked checkpoint is its result, so it is never passed over")
 def test_a_job_that_is_evicted_after_such_a_training_can_run_again(tmp_path, framework):
-    crash = "import os\ndef after(model): os.environ['HOCKET_ATTEMPT'] == '1' and crash()"
-    job = run(tmp_path, script("habits", framework, COUNT + crash))
-    assert job.attempts == 2
-    with the_bug():
-        assert not job.error
+    crash = """import os
+def after(model): return os.environ["HOCKET_ATTEMPT"] < "3" and crash() or model.count
+"""
+    job = run(tmp_path, text := script("habits", framework, COUNT + crash))
+    whole = run(tmp_path / "whole", text, crashes=False)
+    assert (job.error, job.attempts, job.steps, job.results) == ("", 3, whole.steps, whole.results)
+    assert "harmless=['model.count']" in run(tmp_path, text, job_id="2", attempts_before=1).error
 
 
 @both

@@ -142,7 +142,40 @@ def tell(stops, *given, usual=Stops._say):
 torch.save, Stops._say = full, tell
 """
     assert "No space left" in run(tmp_path, script("habits", framework, habit), advised=True).error
-    assert {*(tmp_path / "told").read_text().split()} == {"0.0", "open", "failed"}
+    spoiled = {"failed"} if framework == "Trainer" else set()  # Lightning's has only a draft
+    assert {*(tmp_path / "told").read_text().split()} == {"0.0", "open"} | spoiled
+
+
+@pytest.mark.parametrize("options", [{"advised": True}, {"stops_at": [4]}], ids=str)
+def test_under_lightning_a_save_that_raises_leaves_the_last_fit_to_be_copied(tmp_path, options):
+    habit = """
+from hocket.gate.stops import Stops
+def full(*given, usual=torch.save, **more):
+    if 2 < trainer.global_step < 8: raise OSError("No space left on device")
+    usual(*given, **more)
+def tell(stops, *given, usual=Stops._say):
+    usual(stops, *given), print(stops._last_save, file=open("told", "a"))
+torch.save, Stops._say = full, tell
+"""
+    assert not run(tmp_path, script("habits", "Lightning", habit), **options).error
+    assert "No space left" in (tmp_path / "output").read_text()
+    assert "failed" not in (tmp_path / "told").read_text()
+
+
+@both
+def test_no_step_follows_a_stop_s_save_unless_it_is_sure_to_fit(tmp_path, framework):
+    """Each step seems to take half of the 300 s that a stop has."""
+    habit = """
+from hocket.gate.checks import stopper
+def begin(it, batch, usual=stopper.Stopper.begin_step):
+    usual(it, batch)
+    it._step_began_s -= 150
+stopper.Stopper.begin_step = begin
+def in_step(model): return print("STEP", flush=True) or 0
+"""
+    assert judge(tmp_path, script("habits", framework, habit), [[4]]) == EXACT
+    stopped, whole = ((tmp_path / it / "output").read_text() for it in ("0", "whole"))
+    assert stopped.count("STEP") == whole.count("STEP")
 
 
 @both

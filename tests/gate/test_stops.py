@@ -261,18 +261,44 @@ signal.raise_signal(signal.SIGTERM)
 
 
 @needs("torch")
-def test_a_loader_s_workers_outlive_that_signal_but_not_their_parent_s(shim):
-    script = """
+@pytest.mark.parametrize("way", ["fork", "spawn"])
+def test_a_loader_s_workers_outlive_that_signal_but_not_their_parent_s(shim, tmp_path, way):
+    (script := tmp_path / "train.py").write_text(f"""
 import subprocess, torch
 from hocket.gate.stops import Stops
-stops = Stops()
 def collate(batch):  # a program that a worker starts still dies of it
     (decoder := subprocess.Popen(["sleep", "9999"])).terminate(), decoder.wait()
     return torch.tensor(batch)
-rows = iter(torch.utils.data.DataLoader(range(99), num_workers=1, collate_fn=collate))
-next(rows), subprocess.run(["sh", "-c", f"kill {rows._workers[0].pid}"], check=True)
-assert [next(rows).item() for _ in range(9)] == [*range(1, 10)]
-rows._workers[0].terminate(), rows._workers[0].join()
+if __name__ == "__main__":
+    stops, options = Stops(), dict(num_workers=1, multiprocessing_context="{way}")
+    rows = iter(torch.utils.data.DataLoader(range(99), collate_fn=collate, **options))
+    next(rows), subprocess.run(["sh", "-c", "kill $0", str(rows._workers[0].pid)], check=True)
+    assert [next(rows).item() for _ in range(9)] == [*range(1, 10)]
+    torch.utils.data._utils.signal_handling._remove_worker_pids(id(rows))  # as a loader does first
+    rows._workers[0].terminate(), rows._workers[0].join()
+""")
+    assert subprocess.run([sys.executable, script], timeout=120).returncode == 0
+
+
+@needs("torch")
+def test_so_do_those_that_were_started_before(shim):
+    script = """
+import os, torch
+from hocket.gate.stops import Stops
+rows = iter(torch.utils.data.DataLoader(range(99), num_workers=1))
+stops, _ = Stops(), next(rows)
+os.system(f"kill {rows._workers[0].pid}"), list(rows)
+"""
+    assert subprocess.run([sys.executable, "-c", script], timeout=120).returncode == 0
+
+
+def test_so_does_a_trainer_whose_tee_has_died_of_it(shim):
+    script = """
+import os, signal
+from hocket.gate.stops import Stops
+stops, (reader, writer) = Stops(), os.pipe()
+os.dup2(writer, 1), os.close(reader), signal.raise_signal(signal.SIGTERM)
+print("step", flush=True), os._exit(0)
 """
     assert subprocess.run([sys.executable, "-c", script], timeout=120).returncode == 0
 

@@ -6,17 +6,14 @@ from tests.gate.attempts import judge, run
 from tests.gate.corpus import script
 from tests.gate.test_checked_stops import UNNAMED
 from tests.installed import needs
-from tests.known_bugs import known_bug, the_bug
 
 pytestmark = [needs("lightning", "transformers"), pytest.mark.slow]
 
 
-@known_bug("other results may come from the clock, so they only get a warning")
 def test_a_clock_excuses_no_hidden_variable_that_the_next_step_shows(tmp_path):
     habit = UNNAMED + "import time\ndef in_step(model): return print(time.time()) or count_up()"
-    verdict, _ = judge(tmp_path, script("habits", "Lightning", habit), [[4]])
-    with the_bug():
-        assert verdict != "wrong"
+    verdict, why = judge(tmp_path, script("habits", "Lightning", habit), [[4]])
+    assert verdict == "fails" and "harmless=['clock']" in why
 
 
 CACHED_SPLIT = """

@@ -122,3 +122,44 @@ for file in folder.glob("run/checkpoint-4/model.safetensors"):
     text = language_model(CRASH + habit)
     assert "model.lm_head.weight has other values or another type" in run(tmp_path, text).error
     assert not run(tmp_path, "harmless.append('replay')" + text, crashes=False).error
+
+
+ONLY_TRAINED = """
+def set_up(model):
+    model.strict_loading, model.norm = False, torch.nn.BatchNorm1d(1, affine=False)
+    model.teacher = torch.nn.Parameter(torch.zeros(1), requires_grad=False)
+    model.base = torch.nn.Parameter(torch.ones(1), requires_grad=False)
+def in_step(model):
+    model.teacher.data += 1
+    model.norm(torch.rand(2, 1))
+    return model.teacher.item() + model.norm.running_mean.item()
+class Small(lightning.Callback):
+    def on_save_checkpoint(self, trainer, model, checkpoint):
+        trained = [name for name, it in model.named_parameters() if it.requires_grad]
+        checkpoint["state_dict"] = {name: checkpoint["state_dict"][name] for name in trained}
+callbacks.append(Small())
+"""
+
+
+def test_buffers_and_frozen_weights_that_change_are_stored_if_a_hook_drops_them(tmp_path):
+    import torch
+
+    text = script("habits", "Lightning", "import lightning" + ONLY_TRAINED)
+    assert judge(tmp_path, text, [[2, 5]]) == EXACT
+    stored = torch.load(tmp_path / "0/last", weights_only=False)["hocket_progress"][0]["tensors"]
+    assert "teacher" in stored and "base" not in stored
+
+
+def test_so_are_those_that_the_trainer_leaves_out(tmp_path):
+    habit = (
+        ONLY_TRAINED.partition("class Small")[0]
+        + """
+import transformers
+def save(trainer, folder, state_dict=None, usual=transformers.Trainer._save):
+    trained = {name: it for name, it in trainer.model.named_parameters() if it.requires_grad}
+    usual(trainer, folder, trained)
+transformers.Trainer._save = save
+torch.nn.Module._keys_to_ignore_on_save = None
+"""
+    )
+    assert judge(tmp_path, script("habits", "Trainer", habit), [[2, 5]]) == EXACT

@@ -2,7 +2,8 @@
 
 PEFT's files are made for inference: they lack a prompt's encoder, and their load changes types and
 active adapters. So all that is trained beside adapters is stored here, and loaded by a plain copy.
-For other models, a trial load at the first save shows what must be stored.
+For other models, a trial load at the first save shows what must be stored. Buffers and frozen
+weights are stored once they have changed, since a script may leave them out of the Trainer's files.
 """
 
 import os

@@ -87,6 +87,7 @@ class Stops:
         self._pace = Pace()
         self._kept_s = 0.0  # the work until then is in a checkpoint
         self._last_save = ""  # or "open", "failed" or "whole"; only a whole one is copied
+        self._if_it_returns: str | None = "whole"  # what `saving` makes of that; None: as before
         self._before_ask, self._if_declined = "", "failed"  # what that was, and would become
         self._saved_from_s = 0.0  # while it is parked after a save that began unasked
         self._archives: list[Any] = []  # which it has open while it is parked
@@ -142,12 +143,12 @@ class Stops:
         self._kept_s, self._last_save = time.monotonic(), "whole"
         self._say(*self._said[:3])
 
-    def note_failed_save(self) -> None:
+    def note_failed_save(self, has_spoiled: bool = True) -> None:
         """Within `saving`, if no checkpoint comes of it, and yet no error is raised."""
-        self._last_save = "failed"
+        self._if_it_returns = "failed" if has_spoiled else None
 
     def note_nothing_spoiled(self) -> None:
-        """Before `park`, if this process's save has raised no error. A decline then fails none."""
+        """Before `park`, if this process's save has spoiled no file. A decline then fails none."""
         if not self._is_forced:
             self._if_declined = self._before_ask
 
@@ -169,16 +170,17 @@ class Stops:
     @contextmanager
     def saving(self) -> Iterator[None]:
         """Times a save after which training goes on, and keeps it from being taken for a hang."""
+        before, after, self._if_it_returns = self._last_save, "failed", "whole"
         began_s, self._is_saving, self._last_save = time.monotonic(), True, "open"
         self._say(*self._said[:3])
         try:
             yield
             self._timer.note_stall(time.monotonic() - began_s)
-            if self._last_save != "failed":
-                self._kept_s, self._last_save = began_s, "whole"
+            after = self._if_it_returns or before
+            if self._if_it_returns == "whole":
+                self._kept_s = began_s
         finally:
-            self._last_save = "whole" if self._last_save == "whole" else "failed"
-            self._is_saving = False
+            self._last_save, self._is_saving = after, False
             self._say(*self._said[:3])
             self._timer.restart()
 

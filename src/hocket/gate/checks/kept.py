@@ -17,6 +17,7 @@ from hocket.gate.checks.snapshot import Place, Snapshot, saved_buffers
 from hocket.gate.checks.weights import Sums, copies_of, sums_of, tensors_of
 
 _MISSING = object()
+_MOST_LEFT_OVER_BYTES = 1 << 26
 _CLOCKS = {it.__name__: it for it in (time.time, time.monotonic, time.perf_counter)}
 
 
@@ -113,6 +114,17 @@ class Kept:
         }
         self.restore({name: state[name] for name in before})
         return before, {name: it for name, it in self.hold().items() if name in before}
+
+
+def left_over(names: Collection[str], snapshot: Snapshot, model: Any) -> dict[str, Any]:
+    """The `state` of as many of these as can be saved, as if `keep` had named them."""
+    found, room = dict[str, Any](), _MOST_LEFT_OVER_BYTES
+    for name, place in snapshot.locate(names).items() if names else ():
+        if not snapshot.was_there((kept := Kept([name], {name: place}, model))._first[name]):
+            kept._first[name] = _MISSING
+        if (state := kept.state_if_any().get(name)) and len(state[1]) <= room:
+            found[name], room = state, room - len(state[1])
+    return found
 
 
 def _members(value: Any) -> Any:

@@ -118,6 +118,18 @@ class Snapshot:
                     found[_join(name, key) if type(key) is str else name] = owner, key
         return found
 
+    def locate(self, names: Collection[str]) -> dict[str, Place]:
+        """Where those of these are that `keep` could have named."""
+        (other := Snapshot({*self._skipped, *names}))._saved = self._saved
+        other._names, other._weights = self._names, self._weights
+        for _, roots in self._roots:
+            other.add(roots)
+        return {name: other.places[name] for name in names if name in other.places}
+
+    def was_there(self, thing: Any) -> bool:
+        """From the start."""
+        return id(thing) in self._records
+
     def _locate(self, roots: Parts) -> None:
         """The script may name an attribute by another path than the one on which it is found."""
         for name in self._skipped:

@@ -7,6 +7,7 @@ import torch
 
 from hocket.gate.checks.hooked import values_in
 from hocket.gate.checks.parts import checksum
+from hocket.gate.checks.snapshot import saved_buffers
 
 Sums = dict[str, tuple[str, str, int]]  # by name: the type and shape, the device, and the checksum
 
@@ -19,6 +20,16 @@ def tensors_of(model: Any) -> dict[str, Any]:
 
 def trained_weights(model: Any) -> dict[str, Any]:
     return {name: it for name, it in tensors_of(model).items() if it.requires_grad}
+
+
+def untrained(model: Any) -> dict[str, Any]:
+    """Its frozen weights, and the buffers that a checkpoint usually has."""
+    saved = set(map(id, (*model.parameters(), *saved_buffers(model))))
+    return {
+        name: it
+        for name, it in tensors_of(model).items()
+        if id(it) in saved and not it.requires_grad
+    }
 
 
 def sums_of(tensors: dict[str, Any]) -> Sums:
@@ -39,7 +50,7 @@ def changed_since(saved: Sums, model: Any) -> list[str]:
     ]
 
 
-def missing_from(checkpoint: Any, sums: Sums, model: Any) -> list[str]:
+def missing_from(checkpoint: Any, names: Collection[str], model: Any) -> list[str]:
     """The weights whose very memory a checkpoint does not hold, before that is written."""
 
     def identity(it: Any) -> tuple[Any, ...]:
@@ -48,7 +59,7 @@ def missing_from(checkpoint: Any, sums: Sums, model: Any) -> list[str]:
     plain = torch.Tensor, torch.nn.Parameter
     held = {identity(it) for it in values_in(checkpoint) if type(it) in plain}
     tensors = tensors_of(model)
-    return [name for name in sums.keys() & tensors.keys() if identity(tensors[name]) not in held]
+    return [name for name in tensors.keys() & names if identity(tensors[name]) not in held]
 
 
 def copies_of(model: Any, names: Collection[str]) -> dict[str, Any]:
