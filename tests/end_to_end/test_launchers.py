@@ -110,10 +110,10 @@ def test_a_job_with_its_own_local_address_is_planned_as_it_will_run(hocket):
 
 
 @pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
-def test_a_script_that_says_one_node_in_a_variable_is_warned(hocket, batch):
+def test_a_script_that_says_one_node_in_a_variable_fails(hocket, batch):
     options = "--nnodes $NODES --node_rank 0 --master_addr localhost --master_port 6000"
     status, log = run(hocket, f"NODES=1\n{'srun ' * batch}torchrun {options} worker.py", 2, batch)
-    assert status.state == "succeeded" and "separate copies" in status.warning, log
+    assert status.state == "failed" and "separate copies" in status.reason, log
 
 
 @pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])

@@ -180,9 +180,16 @@ def test_a_script_whose_wrapper_found_no_srun_does_not_succeed(client, wrapper):
     assert "found no srun" in client.status(job).reason
 
 
+@pytest.mark.parametrize("line", ["sh inner.sh", "env -i PATH=/nowhere /usr/bin/env srun true; :"])
+def test_nor_one_that_has_had_no_step_since_something_else_set_its_path(client, line):
+    Path("inner.sh").write_text("PATH=/nowhere; srun /bin/true; :")
+    output(client, job := submit(f"\n#SBATCH -n1\n{line}"), "failed")
+    assert "found no srun" in client.status(job).reason
+
+
 def test_any_other_such_complaint_is_a_warning(client):
     Path("inner.sh").write_text("PATH=/nowhere; srun /bin/true; :")
-    output(client, job := submit("\n#SBATCH -n1\nsh inner.sh"))
+    output(client, job := submit("\n#SBATCH -n1\nsrun true; sh inner.sh"))
     assert "srun was not found" in client.status(job).warning
 
 

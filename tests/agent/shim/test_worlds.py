@@ -32,7 +32,11 @@ WORKER = (
 class Job:
     def __init__(self, stack, servers):
         self._stack, self._pids = stack, {}
-        orders = {"peers": [None] * servers, "interactive": None}
+        orders = {"peers": [None] * servers, "interactive": None, "batch": None}
+        orders |= {
+            "command": ["bash", "-c", "torchrun check.py; torchrun a.py"],
+            "is_guessed": True,
+        }
         self.variables = orders["environment"] = {"HOCKET_SLOTS": "0,1"}
         self.shims = [
             Worlds(orders | {"node_rank": rank, "processes": [{}]}, lambda _: False)
@@ -66,8 +70,8 @@ class Job:
         eventually(lambda: len(self._worlds()) == len(self._pids))
         for shim in self.shims:
             shim.note_success()
-        warnings = (shim.last_warning(has_succeeded=True) for shim in self.shims)
-        return [it * ("separate copies" in it) for it in warnings]
+        assert not any("separate copies" in it.last_warning(True) for it in self.shims)
+        return [shim.fault for shim in self.shims]
 
     def warning(self):
         self.watch()
@@ -85,7 +89,7 @@ def job():
         thread.join()
 
 
-def test_a_job_that_only_ran_copies_is_warned(job):
+def test_a_job_that_only_ran_copies_fails(job):
     job.run(0, rank=0, NODE_RANK="0")
     job.run(1, rank=0, NODE_RANK="1")
     assert all("separate copies" in verdict for verdict in job.verdicts())
@@ -104,6 +108,20 @@ def test_copies_that_last_are_warned_of_while_they_run(job, monkeypatch, size):
     job.run(1, rank=0, size=size)
     job.watch()
     eventually(lambda: any("separate copies" in (it.warning or "") for it in job.shims))
+    assert not any(it.fault for it in job.shims)  # they may be the check
+    monkeypatch.setattr(worlds, "CHECK_COPIES_S", 0.2)
+    eventually(lambda: any("HOCKET_SEPARATE_WORLDS=1" in it.fault for it in job.shims))
+
+
+def test_those_of_a_script_s_only_launcher_fail_at_once(job, monkeypatch, tmp_path):
+    (tmp_path / "job.sh").write_text("# torchrun check.py\ntorchrun --standalone train.py")
+    for server, shim in enumerate(job.shims):
+        shim._orders["command"] = ["bash", str(tmp_path / "job.sh")]
+        job.run(server, rank=0)
+    job.watch()
+    eventually(lambda: len(job._worlds()) == 2)  # each shim asks only once
+    monkeypatch.setattr(worlds, "COPIES_S", 0.1)
+    eventually(lambda: all("separate copies" in it.fault for it in job.shims))
 
 
 def test_accelerate_s_lone_workers_are_copies_too(job):
@@ -248,6 +266,27 @@ def test_and_one_that_was_not_read(job):
     job.shims[0]._orders["processes"] *= 2
     job.run(0, rank=0)
     assert "started 2 times on each server" in job.warning()
+    assert not job.shims[0].fault  # only one of its processes may run that
+
+
+@pytest.mark.parametrize("is_guessed", [True, False])
+def test_it_fails_a_job_whose_processes_each_run_one_unless_those_were_asked_for(job, is_guessed):
+    job.shims[0]._orders.update(processes=[{}, {}], is_guessed=is_guessed)
+    for rank in "01":
+        job.run(0, rank=0, RANK=rank, SHARD=rank)
+    assert ("give --process-per server" in job.verdicts()[0]) == is_guessed
+
+
+@pytest.mark.parametrize(
+    ("options", "size", "fails"), [([], 2, True), ([], 4, False), (["--num_processes=2"], 2, False)]
+)
+def test_and_one_to_which_accelerate_gives_another_size_unasked(
+    job, tmp_path, options, size, fails
+):
+    job.variables["HOCKET_LAUNCHERS"] = "accelerate"
+    (tmp_path / "accelerate").write_text(TORCHRUN)
+    job.run(0, *options, rank=0, size=size, file=tmp_path / "accelerate")
+    assert ("give it --num_processes" in job.verdicts()[0]) == fails
 
 
 @pytest.mark.parametrize(

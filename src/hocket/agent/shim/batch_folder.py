@@ -13,6 +13,7 @@ from typing import BinaryIO, TypedDict
 
 SCRIPT_FILE, STEPS_FILE, REQUEUE_FILE, COMMANDS_FOLDER = "script", "steps", "requeue", "bin"
 REFUSALS_FILE = "refusals"
+EVICTED_FILE = "evicted"  # which only an eviction makes; see `evictions`
 TASK_GPUS_VARIABLE = "HOCKET_TASK_GPUS"  # from srun: which of the job's GPUs, counted from 0
 DEPUTY_OPTION = "--for-login-node"  # the first word of an srun that acts for one there
 _MOST_REFUSAL_BYTES = 200
@@ -91,6 +92,13 @@ def asks_for_requeue(batch: BatchOrders | None) -> bool:
         if batch and batch["may_requeue"]:
             return Path(batch["folder"], REQUEUE_FILE).lstat().st_size > 0
     return False
+
+
+def has_had_a_step(batch: BatchOrders) -> bool:
+    """Or may have had, if that cannot be seen."""
+    with suppress(OSError):
+        return Path(batch["folder"], STEPS_FILE).lstat().st_size > 0
+    return True
 
 
 def count_a_step(batch: BatchOrders | None) -> int | None:

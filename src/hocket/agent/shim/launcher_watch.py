@@ -62,8 +62,10 @@ class Launcher:
         self.command = work_digest(arguments := process.arguments(), self.variables)
         self.is_judged = self.variables.get(SEPARATE_VARIABLE) != "1"
         self.world: World | None = None
+        self.may_be_a_check: bool | None = None  # until that has been asked
         self.waited_s = self.ran_s = 0.0  # in its rendezvous, and since that
         self.seen_s = time.monotonic()
+        self.is_given_a_size = any(re.match("--num[-_]processes", it) for it in arguments)
         self._has_begun = False  # its rendezvous
         settings = "".join([*arguments, self.variables.get("PET_RDZV_CONF", "")])
         self._may_be_stuck = "last_call_timeout" not in settings  # or it waits on purpose
@@ -118,6 +120,7 @@ class LauncherWatch:
         self.launchers: dict[tuple[int, int], Launcher] = {}  # that run now, by id and start
         self.worlds = deque[World](maxlen=_WORLDS_KEPT)  # the latest, ended or not
         self.latest: Launcher | None = None  # of those that no other has started
+        self.first: Launcher | None = None  # likewise
         self.has_other_work = False  # a program has done work, outside any launcher that is judged
         self.idle_s = 0.0  # for how long it has run only shells, srun and launchers that wait
         self._scanned_s = 0.0
@@ -138,7 +141,7 @@ class LauncherWatch:
             elif key in self.launchers or _is_launcher(member):
                 launcher = found[key] = self.launchers.get(key) or Launcher(process, member.name)
                 if not (is_launched or key in self.launchers):
-                    self.latest = launcher
+                    self.first, self.latest = self.first or launcher, launcher
                 launcher.pass_time(process, passed_s if key in self.launchers else 0.0)
                 self.has_other_work |= not launcher.is_judged
                 is_busy |= bool(launcher.world) or launcher.waited_s <= 0

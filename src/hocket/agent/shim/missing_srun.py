@@ -3,17 +3,18 @@
 Slurm's is in /usr/bin, so scripts that set their PATH anew count on it. Only bash can be given ours
 again. Any other program prints that it found none, but so may an old log that the job shows. So a
 complaint fails the job only if it has the script's path, which is this task's own, or if the script
-both sets its PATH anew and has that very program start srun. Any other is a warning.
+both sets its PATH anew and has that very program start srun. Another file may set the PATH too, so
+it also fails if the script runs that program, and the job has had no step. Any other is a warning.
 """
 
 import re
 from functools import cached_property
 from pathlib import Path
 
-from hocket.agent.shim.batch_folder import SCRIPT_FILE, BatchOrders
+from hocket.agent.shim.batch_folder import SCRIPT_FILE, BatchOrders, has_had_a_step
 from hocket.model.script_cues import SETS_PATH_ANEW
 
-NO_SRUN = "its script set the PATH anew, and so found no srun (keep $PATH in the new one)"
+NO_SRUN = "its PATH was set anew, and so it found no srun (keep $PATH in the new one)"
 MAYBE_NO_SRUN = "its output says that srun was not found; if a step is missing, check its PATH"
 
 _AFTER_THE_PATH = rb"[\w :[\]]{1,24} (srun: (command )?not found|not found: srun\n)"
@@ -24,6 +25,8 @@ _OF_ANY_PROGRAM = re.compile(  # as from coreutils, xargs or a shell
 _END_OF_COMMAND = re.compile(r"[;:|&]")
 _UP_TO_ITS_LAST_SRUN = re.compile(r".*\b(?=srun )")
 _WORD = re.compile(r"(?<![\w.-])[\w.-]++(?= )")
+_BETWEEN_COMMANDS = re.compile(r"[\n;|&(]")
+_BEFORE_A_PROGRAM = {"if", "then", "else", "do", "exec", "source", ".", "sh", "bash", "dash"}
 _OVERLAP_BYTES = 256  # a shell may write one complaint in several parts
 
 
@@ -33,8 +36,8 @@ class MissingSrun:
         if batch and batch["script"]:
             script = bytes(Path(batch["folder"], SCRIPT_FILE))
             self._complaint = re.compile(re.escape(script) + _AFTER_THE_PATH)
-        self._last = b""
-        self._was_said = False
+        self._batch, self._last = batch, b""
+        self._was_said = self._was_said_by_its_own = False
         self.is_suspected = False
 
     def hear(self, output: bytes) -> None:
@@ -46,9 +49,20 @@ class MissingSrun:
                 self.is_suspected |= bool(programs)
                 self._was_said |= any(it.decode() in self._starters for it in programs)
                 self._was_said |= bool(self._complaint.search(text))
+                self._was_said_by_its_own |= any(it.decode() in self._programs for it in programs)
 
     def has_cost_a_step(self) -> bool:
-        return self._was_said
+        has_lost_all = self._was_said_by_its_own and self._batch and not has_had_a_step(self._batch)
+        return self._was_said or bool(has_lost_all)
+
+    @cached_property
+    def _programs(self) -> set[str]:
+        """The scripts that it runs, and if it names srun itself, the other programs too."""
+        code = "\n".join(line.partition("#")[0] for line in self._script.split("\n"))
+        commands = (it.split() for it in _BETWEEN_COMMANDS.split(code))
+        words = (next((it for it in each if it not in _BEFORE_A_PROGRAM), "") for each in commands)
+        names = {it.strip("'\"").rpartition("/")[2] for it in words}
+        return {it for it in names if it.endswith(".sh") or "srun" in code}
 
     @cached_property
     def _starters(self) -> set[str]:

@@ -91,6 +91,7 @@ class Orders(TypedDict):
     is_lent: bool  # the job borrows, so nothing may keep it beyond its grace once it must end
     trainer: str  # the name of the program that saves, if the job gave one
     runs_once: bool  # its command runs on the first server alone
+    is_guessed: bool  # its number of processes, since it gave no --process-per
     after_save: str  # the job's command of that name, if it gave one
     script_name: str  # under which its batch script was submitted, if it has one
     ticket: str  # its launch's, in hex, for a later agent

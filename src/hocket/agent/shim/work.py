@@ -16,7 +16,8 @@ _DIFFERS_BY_SERVER = re.compile(  # without the user's meaning to give each othe
     r"|PATH|HOSTNAME|TMPDIR|TE?MP|OLDPWD"
 )
 _PICKS_A_SHARD = re.compile(
-    r"SLURM_(NODE|PROC|LOCAL)ID|SLURMD_NODENAME|(?!(LOCAL|GROUP|ROLE|CROSS)_)\w+_RANK"
+    r"SLURM_(NODE|PROC|LOCAL)ID|SLURMD_NODENAME|HOCKET_SERVER|HOSTNAME"
+    r"|(?!(LOCAL|GROUP|ROLE|CROSS)_)\w+_RANK"
 )
 _TASK_S_NAME = r"hocket-[0-9a-f]{16}"  # in the paths of its files in /dev/shm
 _LOCAL_RANK_OPTION = re.compile(r"--local[-_]rank=\d+")

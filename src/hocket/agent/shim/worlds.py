@@ -1,12 +1,12 @@
-"""Warns of launchers that do not make one world. See docs/launchers.md.
+"""Judges launchers that do not make one world. See docs/launchers.md.
 
-    warning           it is given when
+    finding           it is made when
     separate copies   the same work has a rank 0 in two places, and runs for `COPIES_S`, or is all
                       that the job did
     no rendezvous     torchrun has waited for `RENDEZVOUS_S`, and no server can still join it
 
-Neither ends the job. Workers that take their shards from a queue look like copies, and another job
-may yet join a rendezvous.
+Copies fail the job. If they may be a check of each server, which a training follows, that waits
+until `CHECK_COPIES_S`. A rendezvous only gets a warning, since another job may yet join it.
 
 A shim asks its neighbours only when one of these is due, so a sound job costs one question. In a
 slow rendezvous it asks earlier, and the wait begins anew whenever one of them does not answer.
@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import TypedDict
 
 from hocket.agent.shim.launcher_watch import SEPARATE_VARIABLE, Launcher, LauncherWatch, World
-from hocket.agent.shim.misfits import misfit
+from hocket.agent.shim.misfits import may_start_more, misfit, wrong_guess
 from hocket.agent.shim.orders import Json, Orders
 from hocket.agent.shim.peers import calling
 from hocket.agent.shim.process_tree import read_process
@@ -30,6 +30,7 @@ from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.timeouts import (
     ABSENCE_S,
     ASK_WORLDS_S,
+    CHECK_COPIES_S,
     COPIES_S,
     LAUNCHER_SCAN_S,
     NEW_LAUNCHER_S,
@@ -66,6 +67,7 @@ def cannot_meet(command: str, reports: Collection[Report | None]) -> bool:
 class Worlds:
     def __init__(self, orders: Orders, is_gone: Callable[[int], bool]) -> None:
         """`is_gone` says whether the task of a node rank is known to have ended."""
+        self.fault = ""  # why the task must fail
         self.is_over = False  # the task is gone
         self._orders, self._is_gone = orders, is_gone
         self._node_rank, self._servers = orders["node_rank"], len(orders["peers"]) or 1
@@ -104,26 +106,33 @@ class Worlds:
             and not self._watch.has_other_work
         ):
             self._compare(worlds)
+            self.fault = self.fault or self._copies()
+        self.fault = self.fault or wrong_guess(self._orders, self._watch)
 
     def last_warning(self, has_succeeded: bool) -> str:
         """For a task that has ended. If it has failed, it may not have got to its launcher."""
+        if self.fault:
+            return ""
         self._long_wait *= not has_succeeded
         return self._warning(is_launcher_due=has_succeeded or bool(self.warning))
 
     def _warning(self, is_launcher_due: bool) -> str:
-        latest = list(self._watch.worlds)[
-            -1:
-        ]  # an earlier one may have been a check of each server
-        if self._copied and self._copied in latest:
-            return (
-                "its launchers ran separate copies of one command, each with "
-                f"WORLD_SIZE={self._copied.size}; start one on each server, for {self._servers} "
-                f"node{'s' * (self._servers > 1)}, or set {SEPARATE_VARIABLE}=1 if copies are meant"
-            )
+        if copies := self._copies():
+            return copies
         if self._long_wait or self._node_rank or not self._orders["processes"]:
             return self._long_wait
-        apart = self._apart if self._apart in latest else None
+        apart = self._apart if self._apart in list(self._watch.worlds)[-1:] else None
         return misfit(self._orders, self._watch, apart, is_launcher_due)
+
+    def _copies(self) -> str:
+        """Only the latest world counts. An earlier one may have been a check of each server."""
+        if not (self._copied and self._copied in list(self._watch.worlds)[-1:]):
+            return ""
+        return (
+            "its launchers ran separate copies of one command, each with "
+            f"WORLD_SIZE={self._copied.size}; start one on each server, for {self._servers} "
+            f"node{'s' * (self._servers > 1)}, or set {SEPARATE_VARIABLE}=1 if copies are meant"
+        )
 
     def _keep_watch(self, strangers: Callable[[], Collection[int]]) -> None:
         children = Path(f"/proc/self/task/{os.getpid()}/children")  # of the main thread
@@ -140,8 +149,9 @@ class Worlds:
             self._look_for_copies()
             self._long_wait = self._failed_rendezvous() or self._long_wait
             warning = self._warning(is_launcher_due=time.monotonic() > launcher_due_s)
-            if warning != (self.warning or ""):
-                self.warning = warning
+            fault = self.fault or self._lasting_copies() or wrong_guess(self._orders, self._watch)
+            if (warning, fault) != (self.warning or "", self.fault):
+                self.warning, self.fault = warning, self.fault or fault
                 wake_main_thread()
 
     def _look_for_workers(self, until_s: float) -> None:
@@ -159,6 +169,14 @@ class Worlds:
         for it in due:
             if it.world and it.world.has_rank_zero:
                 self._compare([it.world])
+
+    def _lasting_copies(self) -> str:
+        for it in self._judged:
+            if it.world and it.world is self._copied:
+                if it.may_be_a_check is None:
+                    it.may_be_a_check = may_start_more(self._orders, it.process.pid)
+                return self._copies() * (not it.may_be_a_check or it.ran_s > CHECK_COPIES_S)
+        return ""
 
     def _compare(self, worlds: list[World]) -> None:
         """They are copies if each has another rank 0: here, or where the next world begins."""
