@@ -16,6 +16,7 @@ from hocket.client import JobSpec
 from hocket.client.errors import Refused
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.slurm.batch import batch_job
+from tests.end_to_end.test_peers import paused
 from tests.waiting import eventually
 
 WARNED = "stop", "eviction", "limit", "cancellation", "shutdown"
@@ -186,3 +187,57 @@ def test_a_server_that_crashed_copies_only_if_the_one_that_waits_for_it_does(
     (tmp_path / "crash").touch()
     eventually(lambda: client.status(job).finished_s)
     assert [it.read_text() for it in tmp_path.glob("shared/*")] == [kept] * 2
+
+
+def two_disks(client, folder, script, servers, **options):
+    """A job whose script has written `ready-N` on each server."""
+    (folder / "shared").mkdir()
+    for rank in range(servers):
+        (folder / f"shared/shard-{rank}").write_text("step 0")
+    options = {"after_save": "cp -r disk-$NODE_RANK/. shared", "grace_s": 60.0} | options
+    first = "[ $HOCKET_ATTEMPT = 1 ] || exec sleep 600; mkdir disk-$NODE_RANK"
+    command = "bash", "-c", f"{first}; {script}"
+    job = client.submit(
+        JobSpec(command, servers, process_per="server", workdir=str(folder), **options)
+    ).job
+    eventually(lambda: len([*folder.glob("ready-*")]) == servers)
+    eventually(lambda: client.status(job).state == "running")
+    return job
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize("end", ["eviction", "limit", "cancellation", "shutdown"])
+def test_half_a_fetch_is_not_copied_beside_a_monitor(lab, client, tmp_path, end, servers):
+    (tmp_path / "monitor.py").write_text(
+        "import os, signal, sys, time\nsignal.signal(15, lambda *_: sys.exit())\n"
+        "open('ready-' + os.environ['NODE_RANK'], 'w'), time.sleep(600)"
+    )
+    fetch = "echo half >disk-$NODE_RANK/shard-$NODE_RANK; sleep 600"
+    script = f"{{ {fetch}; }} & {sys.executable} monitor.py & sleep 600; :"
+    job = two_disks(client, tmp_path, script, servers, borrow=end == "eviction")
+    strike(lab, client, job, end, tmp_path)
+    eventually(lambda: has_come_out(client.status(job)))
+    with suppress(Refused):
+        client.cancel(job)
+    eventually(lambda: client.status(job).finished_s)
+    assert [it.read_text() for it in tmp_path.glob("shared/*")] == ["step 0"] * servers
+
+
+@pytest.mark.parametrize(("name", "is_copied"), [("shard-$NODE_RANK", False), ("whole", True)])
+def test_beside_a_silent_server_no_shard_is_copied_but_a_whole_checkpoint_is(
+    lab, client, tmp_path, name, is_copied
+):
+    (tmp_path / "train.py").write_text(
+        "import pathlib, sys, time\n"
+        "for it in sys.argv[1:]: time.sleep(0.1), pathlib.Path(it).write_text('step 1')\n"
+        "time.sleep(600)"
+    )
+    script = f"exec {sys.executable} train.py disk-$NODE_RANK/{name} ready-$NODE_RANK"
+    job = two_disks(client, tmp_path, script, 2, save_limit_s=1.0)
+    agents = [lab.agents[it.server].process for it in client.status(job).tasks]
+    with paused(agents[1], *agents[1].children()):
+        client.cancel(job)
+        eventually(lambda: client.status(job).tasks[0].state == "gone")
+        kept = sorted(it.read_text() for it in tmp_path.glob("shared/*"))
+    eventually(lambda: client.status(job).finished_s)
+    assert kept == ["step 0", "step 0"] + ["step 1"] * is_copied

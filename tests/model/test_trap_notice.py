@@ -20,6 +20,10 @@ TRAPS = "cd run; trap 'cp a b' EXIT\npython train.py"
         (f"#!/bin/bash\n{TRAPS}", {}, ""),
         ("#!/bin/bash\n(trap 'cp a b' EXIT; train)", {}, "no trap of a subshell"),
         ("#!/bin/bash\ntrap '[ $? = 0 ] && cp a b' EXIT; train", {}, "sees a $? of 143"),
+        ("srun train.py \\\n  --fast\npython publish.py", {}, "publishes even if srun"),
+        ("torchrun train.py && hf upload run", {}, ""),
+        ("set -ue\ntorchrun train.py; hf upload run", {}, ""),
+        ("srun train.py; echo published; cp a b", {}, ""),
         ("# trap cleanup EXIT\ntrap '' TERM\ntrap - EXIT\nbootstrap 0", {"stoppable": True}, ""),
     ],
 )

@@ -1,6 +1,7 @@
-"""What a submitter should know about the traps in a job's text. It is a guess, and ends no job."""
+"""What a submitter should know about a script's traps, and how it goes on. It ends no job."""
 
 import re
+from itertools import pairwise
 from pathlib import PurePosixPath
 
 from hocket.model import patterns
@@ -16,6 +17,9 @@ _OTHER_SHELL = patterns.lazy(r"(#!\s*)?(\S*/)?(env\s+)?(da|z|k)?sh\s")
 _ON_EXIT = patterns.lazy(r"^(?:[^#\n]*[;&|({\s])?trap\s+(?!''|\"\"|-)(.*)\b(EXIT|0)\b", re.M)
 _REMOVAL = patterns.lazy(r"\s*rm\s([^;&|]*)")
 _REDIRECTION = patterns.lazy(r"(?:\b\d+)?>[>&]?\s*[^\s;&|()<>]*")
+_LAUNCHERS = "srun", "torchrun", "accelerate", "deepspeed", "mpirun"
+_PUBLISHES = patterns.lazy(r"publish|upload|deploy|push")
+_ENDS_AT_ERRORS = patterns.lazy(r"(set|sh) -[a-z]{0,8}e|errexit")
 _RUNS_FIRST = "If its script ends by itself, its trap on EXIT runs before --after-save."
 
 
@@ -40,6 +44,23 @@ def _words(text: str) -> list[str]:
 
 def trap_notice(spec: JobSpec) -> str:
     """Empty if there is nothing to say."""
+    return _of_traps(spec) or _of_publishing(spec.code)
+
+
+def _of_publishing(code: str) -> str:
+    """A script goes on after its trainer's crash, even one that a dead peer has caused."""
+    lines = [it.partition("#")[0] for it in code.replace("\\\n", " ").split("\n")]
+    commands = [words for it in ";".join(lines).split(";") if (words := it.split())]
+    if _ENDS_AT_ERRORS.search(code):
+        return ""
+    for first, then in pairwise(commands):
+        is_alone = first[0] in _LAUNCHERS and not {"&&", "||", "&"} & {*first}
+        if is_alone and any(map(_PUBLISHES.search, then[:2])) and then[0] != "echo":
+            return f"Its script publishes even if {first[0]} has failed. Join the two with &&."
+    return ""
+
+
+def _of_traps(spec: JobSpec) -> str:
     if spec.after_save:
         has_trap = spec.after_save.strip() != ":" and _ON_EXIT.search(spec.code)
         return _RUNS_FIRST if has_trap else ""

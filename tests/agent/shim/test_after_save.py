@@ -2,14 +2,19 @@
 
 import gzip
 import os
+import shutil
 import subprocess
 import sys
+import time
 from unittest.mock import MagicMock, Mock
 
 import pytest
+from psutil import process_iter
 
 from hocket.agent.shim.after_save import AfterSave
-from hocket.agent.shim.checkpoint_path import names_its_sources, search_named_paths
+from hocket.agent.shim.checkpoint_path import search_named_paths
+from hocket.agent.shim.ending import Ending
+from hocket.agent.shim.waiting import Waiting
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, python, train
 from tests.agent.shim.test_whole_saves import ARCHIVES, LOOP
 from tests.agent.shim.test_wrappers import in_each_way
@@ -239,12 +244,30 @@ def test_the_last_copy_counts_as_a_save_and_so_is_no_hang():
     assert after_save.run("finished") == (None, "")
 
 
-@known_bug("a script that ends by itself runs its trap first")
-def test_a_trap_in_a_function_does_not_tidy_the_save_away(start):
-    job = start("tidy() { rm -r saves; }; trap tidy EXIT; mkdir saves", 0, after_save=COPY)
-    job.end()
+@pytest.mark.parametrize(
+    "tidy", ["rm -r my/saves", "cd my; rm -rf saves/*", 'rm -rf -- "$PWD/my/"', "rm -r $TOP"]
+)
+def test_a_trap_in_a_function_does_not_tidy_the_save_away(start, tidy):
+    files = "mkdir -p my/saves; touch my/saves/{a,b,lock} other"
+    script = f"tidy() {{ rm other my/saves/lock; {tidy}; }}; trap tidy EXIT; {files}"
+    job = start(f"set -eu; {script}", 0, after_save="cp -r $TOP/saves kept", env={"TOP": "my"})
+    assert job.end().is_success and "is left out" in job.log, job.log
+    assert job.has("kept/a") and not (job.has("other") or job.has("kept/lock"))
+
+
+@known_bug("only the trap's own shell knows that it is in a trap, and only its own `rm` is asked")
+@pytest.mark.parametrize("tidy", ["(rm -r saves)", "find saves -delete"])
+def test_nor_does_one_that_removes_it_in_another_way(start, tidy):
+    (job := start(f"trap '{tidy}' EXIT; mkdir saves", 0, after_save=COPY)).end()
     with the_bug():
         assert job.has("kept")
+
+
+def test_the_script_and_the_command_themselves_can_remove_it(start, tmp_path):
+    (tmp_path / "keep.sh").write_text('trap "rm -r $1" EXIT; cp -r $1 kept')
+    script = "mkdir saves; rm -r saves; ! rm missing && mkdir saves"
+    job = start(script, 0, after_save="bash keep.sh saves")
+    assert job.end().is_success and job.has("kept") and not job.has("saves"), job.log
 
 
 HAS_SAVED = "mkdir saves; echo whole >saves/weights; sleep 0.1"
@@ -285,7 +308,9 @@ def test_a_handler_s_error_spoils_no_save_that_it_is_seen_to_leave_alone(
 
 @pytest.mark.parametrize("word", ["$new/*", "${new}/*", "$EMPTY/*"])
 def test_a_variable_with_no_value_does_not_lead_the_search_to_the_root(tmp_path, word):
-    (find := tmp_path / "find").write_text('#!/bin/sh\necho "$2" | tee -a searched')
+    (find := tmp_path / "find").write_text(
+        '#!/bin/sh\n[ "$1" != -L ] || echo "$2" | tee -a searched'
+    )
     find.chmod(0o755)
     orders = {"after_save": f"{word};$FROM/$own;later", "output_files": {}}
     variables = {"PATH": f"{tmp_path}:{os.defpath}", "EMPTY": "", "FROM": "saves"}
@@ -293,26 +318,102 @@ def test_a_variable_with_no_value_does_not_lead_the_search_to_the_root(tmp_path,
     assert (tmp_path / "searched").read_text() == "saves/\n"
 
 
-@known_bug("a background program that leaves with 0 is taken for a trainer")
-def test_a_monitor_does_not_let_half_a_fetch_be_copied(start):
-    job = start(f"mkdir saves; {python(LEAVES_ON_TERM.format(0))} & sleep 600", after_save=COPY)
-    job.cancel()
-    with the_bug():
-        assert not job.has("kept")
+@pytest.mark.skipif(not shutil.which("busybox"), reason="busybox")
+@pytest.mark.parametrize(("age_s", "code"), [(60, 0), (-60, 1)])
+def test_the_search_needs_only_busybox(tmp_path, age_s, code):
+    for name in "find", "stat", "awk", "date", "grep":
+        (tmp_path / name).symlink_to(shutil.which("busybox"))
+    (tmp_path / "weights").touch()
+    command = search_named_paths(
+        {"after_save": "cp weights kept", "output_files": {}}, time.time() - age_s
+    )
+    ended = subprocess.run(command, cwd=tmp_path, env={"PATH": str(tmp_path)}, check=False)
+    assert ended.returncode == code
+
+
+FETCH = "mkdir -p saves; echo half >saves/weights; sh -c 'touch ready-to-end; exec sleep 600'"
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_a_monitor_does_not_let_half_a_fetch_be_copied(start, stoppable):
+    script = f"{python(LEAVES_ON_TERM.format(0))} & {FETCH.replace('exec', 'sleep 600 & exec')}"
+    job = start(f"sleep 600 & {script}; publish", 2, after_save=COPY, stoppable=stoppable)
+    assert "no trainer had begun" in job.cancel().fault and not job.has("kept")
+
+
+def test_but_a_trainer_in_the_background_counts_by_its_answer(start):
+    job = start(f"mkdir saves; {python(LEAVES_ON_TERM.format(0))} & wait", after_save=COPY)
+    assert not job.cancel().fault and job.has("kept")
+
+
+def as_a_rank(folder):
+    """A sign of training. It leaves once a proposed stop has made the shim look at it."""
+    (folder / "torchrun").write_text("import subprocess, sys; subprocess.run(sys.argv[1:])")
+    handles = "import signal; signal.signal(15, print)"
+    return f"{sys.executable} torchrun {python(handles + WAITS)}"
 
 
 @pytest.mark.parametrize(
-    ("command", "is_plain"),
+    ("script", "options", "is_kept"),
     [
-        ('new=/a.$N; trap "rm -rf $new" EXIT\n cp -r $S/. $new 2>&1 || :  # whole', True),
-        ("rsync -a ./saves/ /shared", True),
-        ("rsync -a . /shared", False),
-        ("cp -r ./ /shared", False),
-        ("cp ${SCRATCH}/last /shared", True),
-        ("cp scratch/{last,meta} /shared", False),
-        ("cd saves && cp * /shared", False),
-        ("TO=/shared ./copy", False),
+        ("{rank}; " + FETCH, {}, False),
+        (HAS_SAVED + "; {rank}; " + FETCH.partition("weights; ")[2], {}, True),
+        (HAS_SAVED + "; {rank}; " + FETCH.partition("weights; ")[2], {"trainer": "a.py"}, False),
     ],
+    ids=["a probe", "a trainer", "not the named one"],
 )
-def test_only_a_plain_copy_is_known_to_name_its_sources(command, is_plain):
-    assert names_its_sources(command) == is_plain
+def test_a_brief_sign_of_training_vouches_for_nothing_that_is_written_later(
+    start, tmp_path, script, options, is_kept
+):
+    script = script.format(rank=as_a_rank(tmp_path)).replace("touch ready-to-end", ":; : >ready2")
+    job = start(f"{script}; publish", after_save=COPY, **options)
+    job.propose()
+    job.order()
+    (tmp_path / "finish").touch()
+    job.await_trainers(2)
+    eventually(lambda: has_a_sleeper(tmp_path))
+    assert ("--trainer" not in job.cancel().fault) == job.has("kept") == is_kept
+
+
+def has_a_sleeper(folder):
+    return any(
+        it.info == {"name": "sleep", "cwd": str(folder)} for it in process_iter(["name", "cwd"])
+    )
+
+
+@pytest.mark.parametrize(("left_s", "is_untouched"), [(400, True), (200, True), (200, False)])
+def test_a_handler_that_stays_and_saves_nothing_leaves_time_for_the_copy(left_s, is_untouched):
+    waiting = Waiting({"container": None}, Mock(), Mock())
+    waiting.end_within(left_s)
+    ending = Mock(waiting=waiting, _for_a_copy_s=300, _cut_deadline_s=0.0)
+    ending.after_save.has_an_untouched_source.return_value = is_untouched
+    Ending._set_aside_time_to_copy(ending)
+    assert (not waiting.left_s) == (left_s < 300 and is_untouched)
+    Ending._judge_warned(ending, Mock(), {}, have_left_well=False, must_save=False)
+    assert waiting.left_s > left_s / 2
+
+
+@known_bug("the strict shell's rules would break sound scripts")
+def test_an_error_within_a_script_fails_the_command(start, tmp_path):
+    (tmp_path / "keep.sh").write_text("cp missing kept; echo done")
+    end = start("true", 0, after_save="bash keep.sh").end()
+    with the_bug():
+        assert not end.is_success
+
+
+@known_bug("a script's own trap on EXIT replaces the one that reports its variables")
+def test_it_has_a_variable_that_a_script_with_a_trap_exports_last(start):
+    job = start("trap : EXIT; export TO=kept", 0, after_save="touch ${TO-elsewhere}")
+    assert job.end().is_success
+    with the_bug():
+        assert job.has("kept")
+
+
+@needs("torch")
+@known_bug("a fetch that has loaded PyTorch looks like a trainer")
+def test_half_a_fetch_by_such_a_program_is_not_copied(start):
+    fetch = python(f"import os, torch; os.mkdir('saves'){WAITS}")
+    job = start(f"{fetch}; {TRAIN}", after_save=COPY, stoppable=False)
+    job.cancel()
+    with the_bug():
+        assert not job.has("kept")

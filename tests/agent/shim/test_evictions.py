@@ -4,7 +4,6 @@ import pytest
 
 from hocket.model.batch import Batch, Notice
 from tests.agent.shim.ends import python
-from tests.known_bugs import known_bug, the_bug
 
 
 def task(*names):
@@ -46,8 +45,24 @@ def test_a_signal_for_the_script_changes_nothing(start):
     assert end_of(start, f"{TRAPS}{task('SIGUSR1')} & wait", to_script=True) == {"trap-SIGTERM"}
 
 
-@known_bug("such a trap may submit a successor, which would run beside the requeued job")
 def test_a_script_that_saves_only_in_its_trap_on_that_signal_is_told(start):
     noted = end_of(start, f"trap ': >trap-SIGUSR1' USR1; {task('SIGHUP')} & wait", to_script=True)
-    with the_bug():
-        assert noted
+    assert noted == {"trap-SIGUSR1"}
+
+
+@pytest.mark.parametrize("step", ["srun ", ""])
+def test_and_so_is_the_program_to_which_it_would_pass_that_on(start, step):
+    program = step + task("SIGUSR1").removeprefix("srun ")
+    script = f"trap 'kill -USR1 $!; wait; : >trap-SIGUSR1' USR1; {program} & wait"
+    assert end_of(start, script, to_script=True) == {"task-SIGUSR1", "trap-SIGUSR1"}
+
+
+def test_but_not_at_a_cancellation(start):
+    script = f"trap ': >trap-SIGUSR1' USR1; {task('SIGHUP')} & wait"
+    assert not end_of(start, script, to_script=True, evicted=False)
+
+
+def test_a_task_s_script_may_pass_it_on_too(start, tmp_path):
+    program = task("SIGUSR1").removeprefix("srun ")
+    (tmp_path / "task.sh").write_text(f"trap 'kill -USR1 $!; wait' USR1; {program} & wait")
+    assert end_of(start, "srun bash task.sh") == {"task-SIGUSR1"}

@@ -7,6 +7,8 @@
     forced     whole, and no other server's says otherwise    the rest of the end's time
     finished   anything but that a save is under way          a whole save limit
 
+A forced end also copies nothing that may be half of a fetch, nor its shards beside a silent server.
+
 It runs where the trainer did: in the job's folder and container, or in its step's container, with
 the variables of `exports`. An error or an unset variable ends it, and what it starts with `&` is
 awaited and judged too.
@@ -21,19 +23,26 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from hocket.agent.shim.checkpoint_path import names_its_sources, search_named_paths
+from hocket.agent.shim.checkpoint_path import (
+    list_named_paths,
+    no_logs,
+    search_named_paths,
+)
 from hocket.agent.shim.children import Children
 from hocket.agent.shim.orders import Json, Orders
 from hocket.agent.shim.outcome import describe_exit
 from hocket.agent.shim.process_tree import send
+from hocket.agent.shim.rehearsal import rehearsal
 from hocket.agent.shim.roll import Roll, everyone
 from hocket.agent.shim.saves import Saves
+from hocket.agent.shim.shards import LISTING, would_mix_shards
 from hocket.agent.shim.signals import SAVE, orders_so_far
 from hocket.agent.shim.spawn import Stdio, fork_step
 from hocket.agent.shim.steps import Steps
 from hocket.agent.shim.stop_orders import readable
 from hocket.agent.shim.strict_shell import jobs_in, strictly
 from hocket.agent.shim.survey import Survey
+from hocket.agent.shim.traps import AFTER_SAVE_VARIABLE
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import (
     CHECKPOINT_SCAN_S,
@@ -56,6 +65,8 @@ _WHY_NOT = {
     "failed": "a save had failed",
 }
 _NOT_WHOLE_ELSEWHERE = "a save on another server had failed, or had not ended"
+_MAYBE_A_FETCH = "what ran before may have been no trainer; if it was, name it with --trainer"
+_ONLY_SOME_SHARDS = "a server was silent, and only some shards would have been replaced"
 
 
 class Kept(NamedTuple):
@@ -70,6 +81,7 @@ class AfterSave:
         self._orders, self._children, self._steps, self._waiting = orders, children, steps, waiting
         self._saves, self._peers, self._own = saves, steps.peers, 1 << orders["node_rank"]
         self.is_given = self.is_due = bool(orders["after_save"])
+        self.copies = orders["after_save"].strip() not in ("", ":")  # or it only replaces traps
         self._began_s = time.monotonic()
 
     def note(self, survey: Survey) -> None:
@@ -122,11 +134,13 @@ class AfterSave:
             return Kept()
         state, peers = self._saves.state, self._peers
         is_sound = state != "under way" if end == "finished" else state == "whole"
+        why = "" if is_sound else _WHY_NOT[state]
+        if end == "forced" and is_due and is_sound and self.copies:
+            why = self._doubt()
         if end != "proposed" and not peers.roll.judged & self._own:
-            peers.learn(Roll(judged=self._own, is_torn=not is_sound and state != "none began"))
+            peers.learn(Roll(judged=self._own, is_torn=bool(why) and state != "none began"))
         if not is_due:
             return Kept()
-        why = "" if is_sound else _WHY_NOT[state]
         if end == "forced" and not (why or self._are_others_whole()):
             why = _NOT_WHOLE_ELSEWHERE
         if why:
@@ -138,26 +152,43 @@ class AfterSave:
 
     def has_a_new_source(self, since_s: float) -> bool:
         """Whether a file has been written since that time, under any path that it names."""
-        return self._search(since_s) == 0
+        return self._look(search_named_paths(self._orders, _date_of(since_s)))[0] == 0
 
     def has_an_untouched_source(self, since_s: float) -> bool:
-        """Whether its paths have a file of this attempt, and no change since that time.
+        """Whether all that it reads is known, and has not changed since that time."""
+        dates = _date_of(since_s), _date_of(self._began_s)
+        command = rehearsal(self._orders["after_save"], *dates, no_logs(self._orders))
+        return self._look(command)[0] == 0
 
-        Without such a file it may copy from a path that it does not name. So may a script, and the
-        file may then be only in its destination.
-        """
-        if not names_its_sources(self._orders["after_save"]):
-            return False
-        return self._search(since_s, with_folders=True) == 1 and self._search(self._began_s) == 0
+    def _doubt(self) -> str:
+        """Why saves that are whole must still not be copied, or nothing."""
+        if (since_s := self._saves.in_doubt_since_s) and not self.has_an_untouched_source(since_s):
+            return _MAYBE_A_FETCH
+        if not self._have_all_spoken():
+            code, listing = self._look(list_named_paths(self._orders, LISTING))
+            since_s = _date_of(self._saves.began_s or self._began_s)
+            if (
+                code != 1
+                or len(listing) >= _MOST_REPORTED_BYTES
+                or would_mix_shards(os.fsdecode(listing), since_s)
+            ):
+                wait_s = min(PEERS_WAIT_S, self._waiting.left_s / 2)
+                return _ONLY_SOME_SHARDS * (not self._waiting.until(self._have_all_spoken, wait_s))
+        return ""
 
-    def _search(self, since_s: float, with_folders: bool = False) -> int | None:
+    def _have_all_spoken(self) -> bool:
+        roll = self._peers.roll
+        heard = roll.copiers | roll.held | roll.gone | self._own
+        return not everyone(len(self._orders["peers"])) & ~heard
+
+    def _look(self, command: list[str]) -> tuple[int | None, bytes]:
+        """Its code, if it has ended in time, and what it has printed."""
         limit_s = min(max(self._waiting.left_s / 4, WATCHDOG_S), CHECKPOINT_SCAN_S)
-        date_s = time.time() - (time.monotonic() - since_s)
-        search = search_named_paths(self._orders, date_s, with_folders)
         self._waiting.leave_at_least(limit_s)
-        with suppress(OSError, ValueError), Path(os.devnull).open("w") as nowhere:
-            return self._execute(search, nowhere.fileno(), limit_s)
-        return None
+        with suppress(OSError, ValueError), os.fdopen(linux.memfd_create("hocket"), "rb") as output:
+            code = self._execute(command, output.fileno(), limit_s)
+            return code, os.pread(output.fileno(), _MOST_REPORTED_BYTES, 0)
+        return None, b""
 
     def _await_script(self) -> bool:
         """Until its server says how it has ended. True if it has finished."""
@@ -243,10 +274,14 @@ class AfterSave:
         return None
 
     def _start(self, command: list[str], stdio: Stdio) -> int:
-        variables, enter = self._steps.exports.all(), list[str]()
+        variables, enter = self._steps.exports.all() | {AFTER_SAVE_VARIABLE: "1"}, list[str]()
         spec: Json = {"command": command}
         if (step := self._steps.trainers_step) and step.container:
             spec["container"], own_name = step.container
             step.keeper, enter = self._steps.containers.provide(spec["container"], own_name)
             variables = {**step.processes[0].variables, **variables}
         return fork_step(self._orders, spec, enter, variables, stdio)
+
+
+def _date_of(monotonic_s: float) -> float:
+    return time.time() - (time.monotonic() - monotonic_s)

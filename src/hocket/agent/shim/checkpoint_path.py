@@ -3,11 +3,14 @@
 A file counts if it is newer than the newest that was there when the stop began, so no two clocks
 must agree. If finding that one takes too long, the signal is not kept waiting. The file system's
 clock is then read afterwards, from a file made for the purpose, and counted back. Logs do not
-count, since a job writes those without saving.
+count, since a job writes those without saving. They are known by their names, or by being open for
+appending before the stop.
 """
 
 import re
 import time
+from collections.abc import Iterable
+from fnmatch import fnmatch
 
 from hocket.agent.shim.errands import ask
 from hocket.agent.shim.orders import Orders
@@ -37,30 +40,35 @@ _SYNC = """PATH=/usr/bin:/bin; export LC_ALL=C
   sync -f "$0" || sync -f "$(dirname -- "$0")"
 } 2>&1 | grep -E '^sync: .*: (Input/output error|No space left on device|Disk quota exceeded)$'
 """
-# Each line of $0 is a word to expand. A time after now is by another clock, and proves nothing.
-_SEARCH = """exec >/dev/null 2>&1; IFS=
+# Each line of $0 is a word to expand. It exits with 0 as soon as the action succeeds.
+_FOR_EACH_PATH = """exec >&2 2>/dev/null; IFS=
+_look() { {action}; }
 printf '%s\\n' "$0" | { while read -r _word; do (
     eval "for _path in $_word; do
-        case \\$_path in '' | -* | . | ./ | .. | / | /. | /dev/* | /proc/*) continue;; esac
-        find -L \\"\\$_path\\" {kind} \\"\\$@\\" \\
-            -newerct @{since} ! -newerct '1 second' -print -quit | grep -q . && exit 0
+        case \\$_path in /dev/shm*) ;;
+            '' | -* | . | ./ | .. | / | /. | /dev/* | /proc/*) continue;; esac
+        _look \\"\\$_path\\" \\"\\$@\\" && exit 0
     done"; exit 1
 ) && exit 0; done; exit 1; }
 """
-_COPYING_TOOLS = {":", "true", "echo", "trap", "cp", "mv", "rm", "ln", "mkdir", "sync", "rsync"}
-_COPYING_TOOLS |= {"tar", "scp", "rclone", "aws", "gsutil", "gcloud", "azcopy", "s5cmd"}
-# The search leaves out `.`, runs no command, and expands no braces but those of a plain variable.
-_UNNAMED_SOURCE = re.compile(r"""\$\(|`|[\s'"]\.[./]*(?![^\s'";&|])|\{(?!\w+\})""")
+# A time after now is by another clock, and proves nothing. BusyBox knows only whole seconds.
+_HAS_A_NEW_FILE = """if find /dev/null -newerct @0 >/dev/null
+then find -L "$@" -type f -newerct @{since} ! -newerct '1 second' -print -quit
+else find -L "$@" -type f -exec stat -Lc %Z {} + | awk "\\$1 > {since} && \\$1 <= $(date +%s)"
+fi | grep -q ."""
 _LEADING_VARIABLE = re.compile(r"^\$(?:(\w+)|\{(\w+)\})")  # with no value it leads to the root
 _BETWEEN_WORDS = re.compile(r"[\s;&|()<>=`]+")
+_MOST_LOGS = 1000
 _TICK_S = 0.01  # by which the times of files lag
 _ANSWER = re.compile(r"^(?:newest|now): ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
 
 
 class CheckpointPath:
-    def __init__(self, job: Orders, limit_s: float) -> None:
-        """Make it before any process of the job is signalled."""
+    def __init__(self, job: Orders, limit_s: float, logs: Iterable[int] = ()) -> None:
+        """Make it before any process of the job is signalled. `logs` has the inodes of some."""
         self._job = job
+        inodes = sorted({*logs} - {0})[:_MOST_LOGS]
+        self._tests = no_logs(job) + [word for it in inodes for word in ("!", "-inum", str(it))]
         self._began_s = time.monotonic()
         self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S))
 
@@ -95,32 +103,40 @@ class CheckpointPath:
         job = self._job
         if not (path := job["checkpoint"]):
             return ""
-        return ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *_no_logs(job)], limit_s)
+        return ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *self._tests], limit_s)
 
 
-def search_named_paths(job: Orders, since_s: float, with_folders: bool = False) -> list[str]:
+def search_named_paths(job: Orders, since_s: float) -> list[str]:
     """A command that succeeds if a path which `--after-save` names has a file from after that date.
 
     It is for where that runs. It expands variables and patterns, and runs no part of that command.
     It exits with 1 if there is none.
     """
-    words = _BETWEEN_WORDS.split(re.sub(r"['\"\\]", "", job["after_save"]))
-    words = [_LEADING_VARIABLE.sub(r"${\1\2:?}", it) for it in words]
-    script = _SEARCH.replace("{since}", f"{since_s - _TICK_S:.6f}")
-    script = script.replace("{kind}", "" if with_folders else "-type f")
-    return ["/bin/sh", "-c", script, "\n".join(dict.fromkeys(words)), *_no_logs(job)]
+    return _for_named_paths(job, _HAS_A_NEW_FILE.replace("{since}", f"{since_s - _TICK_S:.6f}"))
 
 
-def names_its_sources(command: str) -> bool:
-    """Whether it only runs tools that read just the paths in their own words."""
-    command = re.sub(r"[0-9]*>&[0-9-]", "", command)
-    parts = (re.sub(r"^(\s*\w+=\S*)*", "", it).split() for it in re.split(r"[;&|\n]", command))
-    tools = {words[0] for words in parts if words and not words[0].startswith("#")}
-    return tools <= _COPYING_TOOLS and not _UNNAMED_SOURCE.search(command)
+def list_named_paths(job: Orders, form: str) -> list[str]:
+    """A command that prints each file under those paths to its standard error, and exits with 1."""
+    return _for_named_paths(job, f"""find -L "$@" -type f -printf '{form}'; false""")
 
 
-def _no_logs(job: Orders) -> list[str]:
+def named_paths(command: str) -> list[str]:
+    """Its words, in a form that a shell can expand without running anything."""
+    words = _BETWEEN_WORDS.split(re.sub(r"['\"\\]", "", command))
+    return list(dict.fromkeys(_LEADING_VARIABLE.sub(r"${\1\2:?}", it) for it in words if it))
+
+
+def _for_named_paths(job: Orders, action: str) -> list[str]:
+    script, words = _FOR_EACH_PATH.replace("{action}", action), named_paths(job["after_save"])
+    return ["/bin/sh", "-c", script, "\n".join(words), *no_logs(job)]
+
+
+def no_logs(job: Orders) -> list[str]:
     """As tests of `find`."""
     outputs = {file["path"] for files in job["output_files"].values() for file in files}
     tests = [word for name in LOG_NAMES for word in ("!", "-name", name)]
     return tests + [word for output in sorted(outputs) for word in ("!", "-path", output)]
+
+
+def has_a_log_s_name(path: str) -> bool:
+    return any(fnmatch(path.rpartition("/")[2], it) for it in LOG_NAMES)
