@@ -1,18 +1,30 @@
 """The answer to an extension, from a real replica, agent and shim."""
 
-from hocket.client import JobSpec
+from contextlib import suppress
+
+import pytest
+
+from hocket.client import JobSpec, OutcomeUnknown
 from hocket.lab.lab import Lab, lab_cluster
 from tests.waiting import eventually
 
 
-def test_it_has_a_caveat_until_the_shim_has_the_limit(tmp_path):
+def test_it_is_in_doubt_until_the_shim_has_the_limit(tmp_path):
+    def is_confirmed(job):
+        with suppress(OutcomeUnknown):
+            return "the old limit" not in client.update(job, time_limit_s=3600).message
+        return False
+
     lab = Lab(lab_cluster(1, 1), tmp_path / "site", policy="best-fit", loopback=True, replicas=1)
     with lab, lab.client() as client:
-        job = client.submit(JobSpec(("sleep", "600"), 1, time_limit_s=900)).job
-        eventually(lambda: client.status(job).state == "running")
+        specs = (JobSpec(("sleep", "600"), 1, time_limit_s=900, restarts=n) for n in (0, 1))
+        once, again = jobs = [client.submit(spec).job for spec in specs]
+        eventually(lambda: {client.status(job).state for job in jobs} == {"running"})
         lab.agents[0].pause()
         try:
-            assert "the old limit" in client.update(job, time_limit_s=3600).message
+            assert "the old limit" in client.update(again, time_limit_s=3600).message
+            with lab.client(within_s=5.0) as hasty, pytest.raises(OutcomeUnknown):
+                hasty.update(once, time_limit_s=3600)
         finally:
             lab.agents[0].resume()
-        eventually(lambda: "the old limit" not in client.update(job, time_limit_s=3600).message)
+        eventually(lambda: all(map(is_confirmed, jobs)))

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit
-from hocket.scheduler.api.time_limits import once_taken
+from hocket.scheduler.api.time_limits import check_is_safe, once_taken
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK
@@ -83,6 +83,33 @@ def test_also_a_silent_one_of_any_part_whenever_it_fell_silent(server, is_silent
     site.say(1 - server, launch.job, limit_version=launch.limit_version)
     answer = asyncio.run(once_taken(SimpleNamespace(state=site.state), ["1", "2"], done, math.inf))
     assert f"But server{server} did not confirm that" in answer.message
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_it_is_not_acknowledged_while_the_old_limit_could_end_the_job_for_good(site, is_taken):
+    def code():
+        try:
+            check_is_safe(site.state, [job], done)
+        except commands.Refused as refusal:
+            return refusal.problem.code
+        return "done"
+
+    done = site.do(limit(job := site.run(SHORT, 0), HOUR_S))
+    assert code() == "unknown"
+    if is_taken:
+        site.say(0, job, limit_version=desired(site.state, 0).launches[0].limit_version)
+    else:
+        site.wait(600)
+        site.report(0, job, replace(KILLED, ran_s=600))
+        assert site.state_of(job) == "failed"
+    assert code() == ("done" if is_taken else "unknown")
+
+
+def test_a_job_on_standby_needs_no_confirmation(site):
+    site.place(job := site.submit(SHORT), 0)
+    done = site.do(limit(job, HOUR_S))
+    assert asyncio.run(once_taken(SimpleNamespace(state=site.state), [job], done, math.inf)) == done
+    check_is_safe(site.state, [job], done)
 
 
 def test_a_late_launch_can_be_extended(site):

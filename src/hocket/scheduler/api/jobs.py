@@ -1,6 +1,7 @@
 """The routes about jobs."""
 
 import asyncio
+import math
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -125,7 +126,10 @@ async def update(call: Call[JobChange]) -> api.Done:
     done = await call.change_job(job, replace(command, is_of_one_part="+" in call.path["job"]))
     if asked.time_limit_s or asked.longer_by_s:
         reached = [it.id for it in sets.named(call.replica, call.path["job"], job)]
-        return await time_limits.once_taken(call.replica, reached, done, began_s)
+        done = await time_limits.once_taken(call.replica, reached, done, began_s)
+        old_s = job.spec.time_limit_s or math.inf  # in a retry, the new one
+        if (asked.time_limit_s or old_s) + (asked.longer_by_s or 0) >= old_s and old_s < math.inf:
+            time_limits.check_is_safe(call.replica.state, reached, done)
     return done
 
 
