@@ -15,9 +15,9 @@ from tests.scheduler.simulation.world import World
 
 
 @pytest.mark.parametrize(
-    ("jumping", "down", "is_ended"), [(1, 0, False), (1, 1, False), (2, 0, True)]
+    ("jumping", "down", "is_ended"), [(1, 0, False), (1, 1, False), (2, 0, False), (3, 0, True)]
 )
-def test_a_job_is_ended_only_once_most_clocks_say_that_it_is_time(jumping, down, is_ended):
+def test_a_job_is_ended_only_once_no_steady_clock_says_that_it_is_too_soon(jumping, down, is_ended):
     with closing(World(seed=0)) as world:
         site = Site(world)
         start_s = site.state.ledger.date_s + 2 * LOAN_S
@@ -67,23 +67,36 @@ def run_a_job_that_can_save(site):
     assert site.state.jobs["1"].state == "running"
 
 
-@known_bug("nothing shows which are right")
 def test_no_job_leaves_early_though_most_clocks_jump_ahead(site):
     run_a_job_that_can_save(site)
     for number in range(2):
         site.nodes[site.state.ledger.leader - number].clock_error_s = 3600
-    with the_bug():
-        assert not is_asked_to_leave(site, in_s=3660)
+    assert not is_asked_to_leave(site, in_s=3660)
 
 
-@known_bug("nothing shows which are right")
+def test_but_it_leaves_in_time_by_the_clock_that_has_not(site):
+    run_a_job_that_can_save(site)
+    for number in range(2):
+        site.nodes[site.state.ledger.leader - number].clock_error_s = 3600
+    assert is_asked_to_leave(site, in_s=60)
+
+
 def test_nor_late_though_one_of_two_lags(site):
     run_a_job_that_can_save(site)
     site.nodes[site.state.ledger.leader - 1].crash()
     site.nodes[site.state.ledger.leader - 2].clock_error_s = -3600
     site.wait(10.0)
-    with the_bug():
-        assert is_asked_to_leave(site, in_s=60)
+    assert is_asked_to_leave(site, in_s=60)
+
+
+@known_bug("nothing shows which are right")
+def test_no_job_leaves_early_though_most_clocks_have_always_been_ahead():
+    with closing(World(seed=0)) as world:
+        for node in world.network.nodes[:2]:
+            node.clock_error_s = 3600
+        run_a_job_that_can_save(site := Site(world))
+        with the_bug():
+            assert not is_asked_to_leave(site, in_s=60)
 
 
 @pytest.mark.parametrize(("error_s", "down"), [(-3600, 0), (7200, 0), (-3600, 1), (7200, 1)])

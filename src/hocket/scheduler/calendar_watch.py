@@ -47,7 +47,7 @@ class CalendarWatch:
         log_follower: LogFollower,
         proposals: Proposals,
         leads: Callable[[], bool],
-        agreed_date_s: Callable[[], float],
+        agreed_date_s: Callable[[float | None], float],
         is_rushed: Callable[[], bool] = bool,
     ) -> None:
         self._log_follower, self._proposals = log_follower, proposals
@@ -66,7 +66,9 @@ class CalendarWatch:
         while True:
             state, began_s = self._log_follower.state, now_s()
             # This replica's clock may be ahead, so no job leaves before most clocks say so.
-            date_s = min(state.ledger.date_s, self._agreed_date_s())
+            ledger, origin_s = state.ledger, state.ledger.agreed_origin_s
+            steady_s = None if origin_s is None else origin_s + ledger.uptime_s
+            date_s = min(ledger.date_s, self._agreed_date_s(steady_s))
             if (leads := self._leads()) and began_s - looked_s >= LOOK_S:
                 looked_s = began_s
                 approaches.look_again()

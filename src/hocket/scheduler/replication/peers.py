@@ -21,7 +21,7 @@ from hocket.model.relays import Parcel
 from hocket.scheduler.core.state.history_marks import Link
 from hocket.scheduler.replication.clocks import Clocks, Dating
 from hocket.scheduler.replication.stalls import Stalls
-from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
+from hocket.scheduler.timeouts import CLOCKS_AGREE_S, HEARTBEAT_S, PEER_SILENT_S, now_s
 
 ENTRIES_IN_STEP = 500
 MAX_PEER_BYTES = 64 * 1024 * 1024
@@ -268,10 +268,20 @@ class Peers:
         has = {peer: self.greetings[peer].announces for peer in self.others if self.reaches(peer)}
         return sorted(each for each, it in (has | {self.me: self.announces}).items() if not it)
 
-    def agreed_date_s(self) -> float:
-        """The latest that most replicas' clocks have reached, or all that are in reach."""
+    def agreed_date_s(self, steady_s: float | None) -> float:
+        """The latest that most replicas' clocks have reached, or all that are in reach.
+
+        But those that have jumped do not outvote one that still shows `steady_s`, as all would if
+        none had since they last agreed.
+        """
         told = (self.greetings[peer].date_s for peer in self.others if self.reaches(peer))
-        return sorted((self.date_s, *told), reverse=True)[: self.replicas // 2 + 1][-1]
+        dates_s = sorted((self.date_s, *told), reverse=True)
+        agreed_s = dates_s[: self.replicas // 2 + 1][-1]
+        if steady_s is None:
+            return agreed_s
+        return next(
+            (it for it in (agreed_s, *dates_s) if abs(it - steady_s) <= CLOCKS_AGREE_S), agreed_s
+        )
 
     def dating(self, own_s: float) -> Dating:
         return self._clocks.dating(own_s, list(filter(self.reaches, self.others)), now_s())
