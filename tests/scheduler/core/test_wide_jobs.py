@@ -8,9 +8,9 @@ import pytest
 
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired, lacks_a_gone_peer
+from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Detached
 from hocket.scheduler.core.state.job import Job
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.wide_jobs import ENDS, Site
 from tests.scheduler.growth.work import work_of
 
@@ -60,15 +60,31 @@ def test_a_first_lost_server_is_announced_at_once_and_a_later_one_at_the_next_pi
     assert desired(site.state, 0).launches[0].lost_peers == (1, 2)
 
 
-@known_bug("a placement is refused if any one of its servers has just fallen silent")
 def test_a_wide_job_is_placed_while_its_servers_take_turns_to_be_silent_for_a_moment(site):
     job = site.submit(JobSpec(("train",), 32))
     for number in range(4):
         site.do(Detached(0, (number,)))  # after the planner has chosen
         site.place(job, 0, 1, 2, 3)
         site.report(number)
-    with the_bug():
-        assert site.state.jobs[job].is_placed
+    assert site.state.jobs[job].is_placed
+    site.ready(job, 0, 1, 2, 3)
+    assert not site.state.jobs[job].latest.standby
+
+
+@pytest.mark.parametrize("but", ["it is long silent", "it is drained", "it stays silent"])
+def test_but_it_never_starts_on_a_server_that_does_not_return(site, but):
+    job = site.submit(JobSpec(("train",), 32))
+    site.do(Detached(0, (3,)))
+    site.place(job, 0, 1, 2, 3)
+    assert site.state_of(job) == "queued"
+    site.wait(60 * (but == "it is long silent"))
+    site.do(*[commands.Drain(3, "fans")] * (but == "it is drained"))
+    site.place(job, 0, 1, 2, 3)
+    if but == "it stays silent":
+        site.ready(job, 0, 1, 2)
+        assert site.state.jobs[job].latest.standby
+        site.do(commands.AbortGang(job, 1))
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
 
 
 def test_what_belongs_to_an_attempt_stays_out_of_the_job():

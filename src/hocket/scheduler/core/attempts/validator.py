@@ -47,6 +47,7 @@ from hocket.scheduler.core.state.state import State
 
 PLACEMENTS_KEPT = 4  # before the latest; of still earlier attempts, only the servers are
 SERVERS_NAMED = 4
+BRIEF_SILENCE_S = 10.0  # which may have begun during the planner's round
 
 _WANTS_ROOM = "queued", "stopping"
 _STOP_REASONS: dict[StopReason, str] = {
@@ -140,7 +141,8 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
     if not all(0 <= slot < pool.accelerators_per_server for slot in slots):
         return "it names a slot that does not exist"
     for number in placement.servers:
-        if not (0 <= number < cluster.servers and state.servers[number].usable):
+        is_usable = 0 <= number < cluster.servers and state.servers[number].usable
+        if not (is_usable or (job.backoff.met_a_silence and _was_just_lost(state, number))):
             return f"server {number} is not usable"
         if reason := _lack_of_room(state, job, number, slots):
             return reason
@@ -151,6 +153,18 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
     if placement.flows and placement.flows not in cluster.flow_counts:
         return "it has more or fewer flows than the site allows"
     return None
+
+
+def _was_just_lost(state: State, number: int) -> bool:
+    """Among thousands, some server often was. So a gang is refused for that only once in a row.
+
+    It then waits on standby, from which it is withdrawn if the server stays silent.
+    """
+    if number not in state.silent:
+        return False
+    server = state.servers[number]
+    is_brief = state.ledger.uptime_s - server.silent_since_s <= BRIEF_SILENCE_S
+    return is_brief and replace(server, replica=0).usable
 
 
 def _lack_of_room(state: State, job: Job, number: int, slots: set[int]) -> str | None:
@@ -222,6 +236,9 @@ def _may_start(state: State, job: Job, start: Start) -> bool:
         job = state.put_job(replace(job, standing=start.standing))
     if reason := objection(state, job, placement) or _over_quota(state, job, placement):
         _hand_back(state, job, reason)
+        is_first = len(placement.servers) > 1 and state.silent and not job.backoff.met_a_silence
+        if is_first and any(_was_just_lost(state, number) for number in placement.servers):
+            state.put_job(job.with_backoff(met_a_silence=True))
     elif resources.count_again(state, job, placement):
         _hand_back(state, job, "a server has less than when it was submitted")
     elif backoff.steer_away(state, job, placement):
@@ -241,6 +258,7 @@ def _place(state: State, job: Job, start: Start, untimed: bool) -> None:
     if not job.latest.number:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = with_latest_kept(state, checkpoints.resume(state, job))
+    job = job.with_backoff(met_a_silence=False) if job.backoff.met_a_silence else job
     needs_a_secret = ledger.keys and (len(placement.servers) > 1 or job.spec.runs_once)
     if (key_name := ledger.keys[0] if needs_a_secret else "") or job.latest.number:
         job = job.with_totals(key_name=key_name, consumed_before=job.totals.consumed)

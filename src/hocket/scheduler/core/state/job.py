@@ -64,6 +64,7 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     is_owed_time: bool = False  # its time limit has run on across such a fault
     must_borrow: bool = False  # it was released after a restore, and is too large for the margin
     keeps_to_margin: bool = False  # it is a CPU job that may run again only for its checkpoint
+    met_a_silence: bool = False  # its last placement was refused for a server that was just lost
     claim: Claim | None = None  # read it as `Job.claim`
     starts_with: int = 0  # read it as `Job.starts_with`
     set_end: Literal["succeed", "fail"] | None = None  # read it as `Job.set_end`
