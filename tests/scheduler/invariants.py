@@ -7,6 +7,7 @@ from itertools import product
 
 from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
+from hocket.scheduler.core import backlog
 from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.state import array_index, elements, parts
 from hocket.scheduler.core.state.attempt import Rows
@@ -121,6 +122,29 @@ def _validate_loans(state: State, held: Counter[tuple[str, bool]]) -> None:
     assert indexed == {(number, job) for (number, _), job in claimed.items()}
     for is_loan, counts in (False, state.held_by), (True, state.borrowed_by):
         assert counts == Counter({name: n for (name, kind), n in held.items() if kind == is_loan})
+
+
+class Untold:
+    """Bounds how long borrowers stay untold. Call it after each entry."""
+
+    def __init__(self) -> None:
+        self._claims: dict[str, tuple[object, int]] = {}  # each with its placement, by owner
+        self._entry = 0, 0
+
+    def check(self, state: State) -> None:
+        """Each entry but an election gets on, and the leader makes no pause before the next."""
+        (epoch, position), ledger = self._entry, state.ledger
+        claims = ((it.id, it.claim) for it in state.by_state["queued"].values() if it.claim)
+        now = {owner: (it.placement, it.untold) for owner, it in claims if it.untold}
+        if self._claims and (ledger.epoch, ledger.position) == (epoch, position + 1):
+            assert any(now.get(owner) != was for owner, was in self._claims.items()), (
+                "loans: an entry told no borrower to leave"
+            )
+        for owner, (placement, untold) in self._claims.items():
+            is_same = ledger.epoch == epoch and owner in now and now[owner][0] is placement
+            assert not is_same or now[owner][1] <= untold, "loans: a claim has more to tell"
+        assert not now or backlog.is_due(state), "loans: the log rests while borrowers are untold"
+        self._claims, self._entry = now, (ledger.epoch, ledger.position)
 
 
 def _validate_sets(state: State) -> None:

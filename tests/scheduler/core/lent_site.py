@@ -14,7 +14,7 @@ from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.in_bulk import digest_of
 from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.core.state.state import State
-from tests.scheduler.invariants import loaded, validate
+from tests.scheduler.invariants import Untold, loaded, validate
 
 GRACE_S, LENT_S = 10.0, 100.0
 BORROWER = JobSpec(("sweep",), 4, borrow=True, grace_s=GRACE_S)
@@ -79,9 +79,11 @@ class LentSite:
     def work_off(self, step_s=0.0):
         """Returns the most jobs that an entry changed, from the last one on."""
         most = len(self.state.changes.replaced)
+        (untold := Untold()).check(self.state)
         while backlog.is_due(self.state):
             self.now_s += step_s
             most = max(most, len(self.do().replaced))
+            untold.check(self.state)
         validate(self.state)
         return most
 

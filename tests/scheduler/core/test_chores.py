@@ -35,8 +35,10 @@ class Site(LentSite):
 
     def wait(self, seconds):
         self.now_s += seconds
-        self.do()
-        self.work_off()
+        for _ in range(20):
+            self.do()
+        assert not backlog.is_due(self.state)
+        validate(self.state)
 
     def states(self, jobs):
         return [self.state.jobs[job].state for job in jobs]

@@ -18,7 +18,7 @@ from tests.scheduler.core.driver import briefing
 from tests.scheduler.core.test_digest import digest
 from tests.scheduler.generated.site import GeneratedSite, shrink_bounds
 from tests.scheduler.generated.specs import login_of
-from tests.scheduler.invariants import contents, loaded
+from tests.scheduler.invariants import Untold, contents, loaded
 from tests.waiting import without_spinning
 
 
@@ -38,6 +38,7 @@ class Checks:
         self._entries_a_snapshot = entries_a_snapshot
         self._twin, self._digester, self._digests = State(), Digester(), set()
         self._launches, self._placed = [], set()
+        self._untold = Untold()
 
     def __call__(self, site):
         state, entry = site.state, decode_entry(site.entries[-1])
@@ -48,6 +49,7 @@ class Checks:
             self._check_whole(state)
         self._check_orders(state, entry)
         self._check_jobs(site)
+        self._untold.check(state)
 
     def _check_twin(self, state, entry):
         """A replica that has loaded a snapshot does just what one that has not does."""

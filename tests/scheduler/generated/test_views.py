@@ -22,6 +22,8 @@ from tests.scheduler.core import calendar_look
 from tests.scheduler.core.driver import START_S
 from tests.scheduler.generated.site import GeneratedSite
 
+UNCORRECTED_S = 2.0  # usage that is booked so soon is dated by its entry
+
 
 class Views:
     """What the API answers of a state. It stands in for a replica, and for its history."""
@@ -89,7 +91,7 @@ def check_entry(state, entry):
             if job.spec.borrow and not entry.maintenance:  # it stays until a job needs its place
                 assert leaving.way_out(state.ledger, job, "owner").how in ("evict", "stopping")
                 continue
-            if start_s <= state.ledger.date_s + job.leaving_s:
+            if start_s <= state.ledger.date_s + job.leaving_s and not entry.ends_allocation:
                 is_asked = job.latest.proposal or job.state == "stopping"
                 assert is_asked or MakeWay(job.id, job.attempt) in calendar_look.due(state)
 
@@ -131,6 +133,19 @@ def assert_same(found, expected):
 @pytest.mark.parametrize("seed", range(12))
 def test_the_views_agree(seed):
     random, at_readings, booked, before = Random(seed), {}, Counter(), [[], []]
+    moved = Counter()
+
+    def check_corrections(state, foreseen, total, jobs):
+        """An entry moves to earlier dates just what it adds beyond the passing of time."""
+        now, sizes = moved_s(views, 0, math.inf, float), Counter()
+        for job in jobs:
+            kind = "accelerators" if job.accelerators else "cores"
+            sizes[job.user, job.spec.tenant, kind] += job.accelerators or job.cores
+        for key in now.keys() | total.keys() | foreseen.keys():
+            surprise_s, corrected_s = total[key] - foreseen[key], now[key] - moved[key]
+            assert abs(corrected_s - surprise_s) <= UNCORRECTED_S * sizes[key] + 0.01, key
+        moved.clear()
+        moved.update(now)
 
     def check_usage(state):
         """It is what has been booked, which never falls, and the time of each task since."""
@@ -139,9 +154,11 @@ def test_the_views_agree(seed):
         for serial, reading in views.readings.items():
             if serial not in at_readings:  # it was taken before its entry did anything
                 at_readings[serial] = booked + running_s(*before, reading.uptime_s)
+        foreseen, earlier = booked + running_s(*before, state.ledger.uptime_s), before[0]
         booked.update(expected - booked)
         before[:] = list(state.placed()), list(state.servers)
         expected.update(running_s(*before, state.ledger.uptime_s))
+        check_corrections(state, foreseen, expected, [*earlier, *before[0]])
         assert_same(views.usage_s(), expected)
         cuts_s, parts = sorted(random.uniform(START_S, state.ledger.at_s) for _ in "ab"), Counter()
         for period in pairwise([None, *cuts_s, None]):

@@ -1,6 +1,7 @@
 """A report that waited through an outage does not make a dead server look alive."""
 
 import asyncio
+from contextlib import closing
 from functools import partial
 from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
@@ -24,9 +25,13 @@ from hocket.scheduler.core.state.commands import Command, Proposal
 from hocket.scheduler.core.state.times import Downtime
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.leadership import Leadership
+from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.peers import Forward, Peers
 from hocket.scheduler.timeouts import ROLL_CALL_S
+from hocket.store.gateway import OutcomeUnknown
 from tests.scheduler.core.driver import FOUR_SERVERS, WHOLE, Driver
+from tests.scheduler.planning.test_warm_followers import Site
+from tests.scheduler.simulation.world import World
 
 ALIVE = Status("boot", "boot", "host0", 9000)
 OUTAGE = Downtime(60.0, 50.0)
@@ -249,3 +254,28 @@ def test_nothing_that_waited_goes_into_the_entry_that_shows_an_outage() -> None:
     site, commit = Driver(), AsyncMock()
     asyncio.run(lead())
     assert [len(call.args[1]) for call in commit.call_args_list] == [0, 1]
+
+
+def test_a_store_that_loses_every_answer_is_no_outage_while_entries_get_in(monkeypatch) -> None:
+    """Or each entry would begin a roll call anew, and no request would ever be appended."""
+    honest, outages, waits_s = Log.append, set(), {"before": 0.0}
+
+    async def append(*given) -> bool:
+        await asyncio.sleep(waits_s["before"])
+        await honest(*given)
+        await asyncio.sleep(2.0)
+        raise OutcomeUnknown("the answer was lost")
+
+    with closing(World(seed=0)) as world:
+        site = Site(world)
+        world.checks.on_applied = lambda *_: outages.add(site.state.ledger.roll_due_after)
+        monkeypatch.setattr(Log, "append", append)
+        site.wait(5.0)
+        site.submit("key", 8)
+        site.wait(15.0)
+        assert outages == {None} and "1" in site.state.jobs
+        waits_s["before"] = 12.0
+        site.wait(5.0)
+        waits_s["before"] = 0.0
+        site.wait(20.0)
+        assert outages - {None}

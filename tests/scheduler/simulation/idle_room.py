@@ -38,8 +38,9 @@ class IdleRoom(Referee):
 
     def after(self, command, result) -> None:
         self._state = state = self._checks.truth
-        if self._outage != (outage := state.ledger.roll_due_after):
-            self._outage, self._roll_ends_s = outage, state.ledger.uptime_s + ROLL_CALL_S
+        before, self._outage = self._outage, state.ledger.roll_due_after
+        if self._outage and self._outage != before:
+            self._roll_ends_s = state.ledger.uptime_s + ROLL_CALL_S
         if command is not None:
             return
         ledger = state.ledger

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.planning import Stop
 from hocket.scheduler.core.state.commands import Decided, MakeWay, MoveJobs, SetBorrowLimit
+from tests.scheduler.invariants import Untold
 from tests.scheduler.simulation.features import Feature, starts_in
 
 
@@ -23,6 +24,7 @@ class Loans(Feature):
         super().__init__(stream)
         self._evicted = set()  # attempts
         self._evictors = set()  # likewise
+        self._untold = Untold()
 
     def shape(self, spec):
         if not spec.accelerators or spec.reservation or self.chance(0.55):
@@ -77,6 +79,7 @@ class Loans(Feature):
                 checks.evicted(attempt)
                 self._evicted.add(attempt)
                 checks.counts["evictions"] += 1
+        self._untold.check(state)
         for start in self._starts:
             self._check_start(state.jobs[start.job], evicted)
         for job in state.by_state["queued"].values():
