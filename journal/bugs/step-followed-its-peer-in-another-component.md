@@ -11,3 +11,5 @@ It was found by reading, and listed as a known issue.
 **The cost.** A job of one component sends no further request. In a set it is one for each busy component, and `srun` waits while such a server is silent. A shim of 0.5 names no components, so its job is as before. A step that follows a peer whose server lost power, other than its component's first, can still return before that is known, as in any job.
 
 **The test.** `test_a_step_that_follows_its_peer_in_another_component_awaits_the_word` in `tests/slurm/test_ends_of_components.py`.
+
+A first version waited before it passed on the step's last output. The test failed on that in 3 of 8 runs on a busy machine, where the output came with the exit.

@@ -17,7 +17,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -147,6 +147,11 @@ class OwnStep(Step):
         self._teller, self._ask_shim, self.part = teller, ask, part
         self._outlives_servers = outlives_servers
         self._told_rank = steps.IN_ANOTHER_PART if part else node_rank
+        self._parts_at_work: tuple[int, ...] = ()  # as its process's last step ended
+
+    def events(self) -> Iterator[steps.Output | steps.Ended]:
+        yield from super().events()
+        self._teller.await_peers_in(self._parts_at_work)
 
     def _ask_and_tell(
         self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str
@@ -157,7 +162,7 @@ class OwnStep(Step):
         if isinstance(answer, steps.StepEvents):
             self._teller.note_events(answer)
             if answer.complete:
-                self._teller.await_peers_in(self._teller.over(step))
+                self._parts_at_work = self._teller.over(step)
         elif route is routes.END_STEP:
             self._teller.over(step)
         return answer
