@@ -4,12 +4,15 @@ import json
 import subprocess
 import sys
 from itertools import chain, repeat
+from unittest.mock import Mock
 
 import pytest
 
+from hocket.cli.trial import _try_tap
 from hocket.gate.trial import ranks as trial
 from hocket.gate.trial.ranks import judge
 from hocket.gate.trial.runs import Run
+from hocket.guest.report import Report
 from tests.gate.ports import kept_port
 
 PLAIN = Run("", 100.0, 99.0, 99.5, "weights", "", (), 0)
@@ -47,6 +50,22 @@ def test_a_sound_trial_passes():
 def test_each_fault_fails_it(watched, held, fault):
     (found,) = faults(WATCHED._replace(**watched), HELD._replace(**held))
     assert fault in found
+
+
+@pytest.mark.parametrize(
+    ("plain_mean_ms", "watched_ms", "is_a_problem"),
+    [(99.5, 100.1, True), (102.0, 100.1, False), (102.0, 104.0, True)],
+)
+def test_a_cost_within_a_busy_machine_s_noise_fails_the_tap_but_is_no_problem_of_the_site(
+    monkeypatch, plain_mean_ms, watched_ms, is_a_problem
+):
+    plain, watched = PLAIN._replace(mean_ms=plain_mean_ms), WATCHED._replace(brisk_ms=watched_ms)
+    verdict, found = judge([[plain]], [[watched]], [HELD], 130.0), Report("")
+    monkeypatch.setattr("hocket.cli.tap_trial.trial_job", Mock())
+    monkeypatch.setattr("hocket.cli.tap_trial.run_trial", lambda *_: (verdict, ""))
+    _try_tap(Mock(), Mock(), found)
+    assert verdict.faults
+    assert (bool(found.problems), bool(found.skipped)) == (is_a_problem, not is_a_problem)
 
 
 @pytest.mark.parametrize(("watched_ms", "passes"), [(99.5, True), (103.0, False)])

@@ -98,6 +98,7 @@ def _run(client: Client, pool: PoolView, seconds: float, found: "Report") -> Non
 def _try_tap(client: Client, pool: PoolView, found: "Report") -> None:
     from hocket.cli.tap_trial import run_trial, trial_job
     from hocket.gate.tap_file import ANY_NCCL, GLOO
+    from hocket.gate.trial.ranks import IN_THE_NOISE
 
     library = ANY_NCCL if found.backend == "nccl" else GLOO
     try:
@@ -105,9 +106,15 @@ def _try_tap(client: Client, pool: PoolView, found: "Report") -> None:
     except HocketError as error:
         found.problems.append(f"The check of the tap showed nothing: {error}.")
         return
-    found.problems += [f"The check of the tap failed: {fault}." for fault in verdict.faults]
+    answer = "**Yes**, and its weights stay the same."
+    if [fault.endswith(IN_THE_NOISE) for fault in verdict.faults] == [True]:
+        found.skipped.append(f"A sure measure of the tap's cost: {verdict.faults[0]}.")
+        answer = "**Not shown.** Try again on idle servers."
+    elif verdict.faults:
+        found.problems += [f"The check of the tap failed: {fault}." for fault in verdict.faults]
+        answer = "**No.**"
     found.tap = [
-        "**No.**" if verdict.faults else "**Yes**, and its weights stay the same.",
+        answer,
         f"A step took {verdict.plain_ms:.1f} ms plain, {verdict.watched_ms:.1f} watched, and "
         f"{verdict.held_ms:.1f} when held to a period of {verdict.period_ms:.1f}.",
         outcome,

@@ -13,6 +13,7 @@ from hocket.gate.nccl.library import LIBRARY, compile_tap
 from hocket.gate.tap_file import Order, TapReader
 from hocket.gate.tap_writer import now_us
 from tests.gate.nccl import programs
+from tests.known_bugs import known_bug, the_bug
 
 pytestmark = pytest.mark.xdist_group("compiled tap")
 
@@ -130,6 +131,18 @@ def test_the_channels_of_a_collective_share_a_record(start):
     with nccl.reader() as reader:
         assert [(it.number, it.sent_bytes) for it in reader.new_transfers()] == [(1, 32 * 4000)]
         assert [it.issued for it in reader.communicators()] == [1] and not reader.has_ended()
+
+
+@known_bug("it lists only collectives, so a stage that waits in a receive looks merely behind")
+def test_a_receive_that_has_begun_shows_the_shim_that_its_rank_waits(start):
+    nccl = start()
+    nccl.all_reduce(context := nccl.join())
+    with nccl.reader() as reader:
+        before = reader.communicators()
+        nccl.call("p2p", context, 0, 1000, 1, "Recv")
+        nccl.name()
+        with the_bug():
+            assert reader.communicators() != before
 
 
 def test_a_job_never_waits_for_a_shim_that_reads_nothing(start):

@@ -19,6 +19,7 @@ from hocket.gate.trial import meeting
 from hocket.gate.trial.runs import Grid, Run, run
 
 VERDICT = "verdict: "  # begins the line
+IN_THE_NOISE = ", which this busy machine's noise could explain"  # ends a fault
 MOST_COST, MOST_LOOP_ERROR, MOST_PERIOD_ERROR = 0.01, 0.15, 0.02
 PERIOD_LOOPS = 1.3
 MOST_PAIRS, BEGIN_A_PAIR_WITHIN_S = 3, 150.0
@@ -52,7 +53,9 @@ def judge(plains: list[Runs], watcheds: list[Runs], held: Runs, period_ms: float
         if any(_weights(runs) != _weights(plains[0]) for runs in (*watcheds, held) if runs):
             yield "the weights differ from a plain run's"
         if watched_ms >= (1 + MOST_COST) * plain_ms:
-            yield f"watching cost {watched_ms / plain_ms - 1:.1%}"
+            may_be_noise = watched_ms - min(map(_noise_ms, plains)) < (1 + MOST_COST) * plain_ms
+            is_in_doubt = may_be_noise and all(map(_was_disturbed, plains))
+            yield f"watching cost {watched_ms / plain_ms - 1:.1%}" + IN_THE_NOISE * is_in_doubt
         elif watched_mean_ms - noise_ms >= (1 + MOST_COST) * plain_mean_ms:
             yield f"watching cost {watched_mean_ms / plain_mean_ms - 1:.1%}"
         marker = _marker(watcheds[0])
