@@ -38,7 +38,8 @@ from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.replication.rush import Rush
 from hocket.scheduler.timeouts import REPORT_AGAIN_IN_A_RUSH_S, REPORT_AGAIN_S, now_s
 
-PAGES_AT_ONCE = 4  # of kept ends after a restore, each of which takes the log about 15 ms
+ENDS_AT_ONCE = 132  # after a restore: four full pages, each of which takes the log about 15 ms
+ENDS_A_SUBMISSION = 8
 REGISTRATIONS_AT_ONCE = 128
 REPORTS_AT_ONCE = 256
 RETURNS_AT_ONCE = 2048
@@ -83,7 +84,7 @@ class Reporter:
         self._rush = rush
         self._loss_of = loss_of
         self._reported = reported
-        self._pages, self._registrations = _Lane(PAGES_AT_ONCE), _Lane(REGISTRATIONS_AT_ONCE)
+        self._pages, self._registrations = _Lane(ENDS_AT_ONCE), _Lane(REGISTRATIONS_AT_ONCE)
         self._returns, self._steps = _Lane(RETURNS_AT_ONCE), _Lane(STEPS_AT_ONCE)
         self._others = _Lane(REPORTS_AT_ONCE)
         self._lane_of: dict[Session, _Lane] = {}  # those that wait
@@ -108,6 +109,8 @@ class Reporter:
             self.drop(session)
         self._lane_of[session] = lane
         cost = _cost_of(state, only) if isinstance(only, list) else 1
+        if lane is self._pages:
+            cost += len(status.ended) + ENDS_A_SUBMISSION * len(status.submissions)
         lane.waiting[session] = _News(session, status, session.status_s, only, cost)
         if only:
             self._send_soon(lane)
