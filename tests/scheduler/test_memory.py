@@ -1,5 +1,6 @@
 import asyncio
 import gc
+import time
 import weakref
 from unittest.mock import Mock
 
@@ -39,6 +40,8 @@ def test_allocations_set_off_no_collection_but_garbage_is_still_collected(
 def test_a_state_that_is_being_loaded_is_not_walked(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(memory, "HEARTBEAT_S", 0.01)
     monkeypatch.setattr(memory, "COLLECT_EVERY_S", 1e9)
+    own_core = Mock(monotonic=time.thread_time, thread_time=time.thread_time)
+    monkeypatch.setattr(memory, "time", own_core)
     monkeypatch.setattr(memory, "collect_young", collect := Mock())
 
     async def play() -> None:
