@@ -38,3 +38,10 @@ def test_an_outage_is_waited_out_only_once():
     with pytest.raises(Unavailable):
         list(cancel_each(client, JOBS))
     assert not client.cancel.called
+
+
+def test_no_set_is_split_between_two_requests():
+    client, jobs = Mock(), [*JOBS[:62], "70+2", "70+1", "70+0", "80"]
+    client.call.side_effect = lambda _, some: Cancelled({}, list(some.jobs))
+    assert list(cancel_each(client, jobs)) == jobs
+    assert [list(it.args[1].jobs) for it in client.call.call_args_list] == [jobs[:62], jobs[62:]]

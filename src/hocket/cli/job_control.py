@@ -18,7 +18,7 @@ from hocket.cli.signatures import Argument, Option
 from hocket.client import Client
 from hocket.client.several import by_sets, cancel_each, candidates, for_each
 from hocket.model import routes, words
-from hocket.model.api import FINISHED, Done, Input, JobQuery, JobSummary, StateFilter
+from hocket.model.api import FINISHED, STATES_NAMED, Done, Input, JobQuery, JobSummary, StateFilter
 from hocket.model.errors import HocketError
 from hocket.model.job_control import CandidateQuery
 
@@ -240,4 +240,6 @@ def _after_cancelling(job: JobSummary, state: StateFilter | None, by_number: boo
         return f"Job {job.job} began after the backup that was restored, so it was not cancelled."
     if job.part and (job.holds or job.awaited):
         return f"Job {job.label} is of a set that is held, so it was not cancelled."
+    if job.part and job.state in STATES_NAMED[state]:
+        return f"Job {job.label} is of a set that has yet to stop, so it was not cancelled."
     return f"Job {job.job} is {job.state}, so it was not cancelled."

@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -37,13 +37,16 @@ def cancel_each(
     last = [os.environ.get("HOCKET_SET") or own.partition("_")[0], own]
     jobs = sorted(jobs, key=lambda job: [split_label(job)[0] == it for it in last])
     sent: dict[str, JobSummary | str | None] = {}
-    places = itertools.count()
+    places, tried = itertools.count(), set[str]()
 
     def cancel(job: str) -> JobSummary | str | None:
-        if (place := next(places)) % MOST_CANCELLATIONS == 0 and len(jobs) > 1:
-            some = Cancellations(state, tuple(jobs[place : place + MOST_CANCELLATIONS]), brief)
+        place = next(places)
+        if job not in tried and len(jobs) > 1:
+            some = Cancellations(state, _next_request(jobs, place, tried), brief)
+            tried.update(some.jobs)
             try:
                 answer = client.call(routes.CANCEL_SEVERAL, some)
+                tried.difference_update(answer.unreached)
                 sent.update(answer.jobs | {name: name for name in answer.ended})
             except Refused as refusal:
                 if isinstance(refusal, Unavailable):
@@ -60,6 +63,14 @@ def cancel_each(
 
     answers: Iterator[JobSummary | str | None] = for_each(jobs, cancel, sent_ahead=sent)
     return filter(None, answers)
+
+
+def _next_request(jobs: Sequence[str], place: int, tried: Container[str]) -> tuple[str, ...]:
+    """It does not end among the parts of a set."""
+    untried = (jobs[each] for each in range(place, len(jobs)) if jobs[each] not in tried)
+    some = list(itertools.islice(untried, MOST_CANCELLATIONS))
+    cut_set = next(untried, "").partition("+")[0]
+    return tuple(job for job in some if job == some[0] or not job.startswith(f"{cut_set}+"))
 
 
 def candidates(client: Client, query: CandidateQuery) -> list[Candidate]:

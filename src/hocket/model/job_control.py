@@ -22,10 +22,11 @@ class Cancellations(Cancellation, frozen=True):
 
 
 class Cancelled(Struct, frozen=True):
-    """A job that is left out was refused, and is not cancelled. Cancel it alone to learn why."""
+    """A job that is left out is not cancelled. If it was refused, cancel it alone to learn why."""
 
     jobs: dict[str, JobSummary]
     ended: list[str] = []  # further jobs, each in the state `cancelled` and of no set or array
+    unreached: list[str] = []  # those of the left out that were not tried; send them again together
 
 
 class CandidateQuery(Input, frozen=True):

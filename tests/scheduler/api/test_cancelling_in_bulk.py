@@ -111,7 +111,7 @@ def test_a_user_has_no_others_jobs_listed_or_cancelled_with_their_own(served, sm
     assert [it.job for it in candidates(bob, CandidateQuery(tenant="default"))] == jobs[::-2]
     asked = json.dumps({"jobs": jobs, "brief": True}).encode()
     answer = request(served.http(Identity("user", "bob")), "POST", "/v1/cancel", asked)[1]
-    assert json.loads(answer) == {"jobs": {}, "ended": jobs[1::2]}
+    assert json.loads(answer) == {"jobs": {}, "ended": jobs[1::2], "unreached": []}
     assert not any(alice.status(job).cancelled for job in jobs[::2])
 
 
@@ -164,3 +164,34 @@ def test_no_job_is_cancelled_before_an_array_that_the_pace_has_put_off(served):
         list(cancel_each(alice, [follower, first], "pending"))
     assert list(tries.values()) == [False] * 3
     assert [alice.status(job).state for job in (first, follower)] == ["cancelled"] * 2
+
+
+def test_a_sets_parts_end_together_behind_an_array_that_the_pace_has_put_off(served, applied):
+    alice, real, tries = served.client("alice"), pacing.check, set()
+    array = alice.submit(JobSpec(("train",), array="0-1", hold=True)).job
+    first = alice.submit_set([HELD, JobSpec(("train",))]).job
+    others = [alice.submit(HELD).job for _ in range(3)]
+
+    def check(state, *arguments):
+        tries.add(state.ledger.position)
+        if state.ledger.position == min(tries):
+            raise commands.Refused("retry_later", "alice has just changed very many jobs")
+        real(state, *arguments)
+
+    with patch.object(pacing, "check", check):
+        answers = list(cancel_each(alice, [array, f"{first}+0", f"{first}+1", *others], "pending"))
+    assert [it.state for it in answers] == ["cancelled"] * 6
+    runs = [run for _, own in sorted(applied.items()) for run in own.values()]
+    assert runs == [[array], [array], [first, str(int(first) + 1)], others]
+
+
+@pytest.mark.parametrize("limit", [1, 100])
+def test_a_filter_of_release_0_4_gets_a_name_for_the_first_part_alone(served, limit):
+    """That client cancels each `job` that it is given, and is the only one to say `forgotten`."""
+    alice = served.client("alice")
+    older = alice.submit(JobSpec(("train",), hold=True, name="probe")).job
+    parts = [JobSpec(("train",), hold=True, name="probe"), JobSpec(("train",), name="trainer")]
+    first = alice.submit_set(parts).job
+    for forgotten, name in (True, f"{first}+0"), (False, first):
+        query = JobQuery("active", name="probe", limit=limit, forgotten=forgotten)
+        assert [it.job for it in alice.all_jobs(query)] == [name, older]

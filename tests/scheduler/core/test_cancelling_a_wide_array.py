@@ -53,3 +53,15 @@ def test_an_element_that_is_queued_for_a_restart_meanwhile_is_cancelled_too(site
     while site.state.ledger.agenda:
         site.do()
     assert site.state_of("1_19") == "cancelled"
+
+
+def test_a_long_chain_that_ends_meanwhile_does_not_hold_it_up(site):
+    chain = [site.submit(JobSpec(("train",), hold=True))]
+    for _ in range(100):
+        chain.append(site.submit(JobSpec(("train",), dependency=f"afterok:{chain[-1]}")))
+    site.do(commands.Cancel("1", "alice"), commands.Cancel(chain[0], "alice"))
+    for _ in range(RUNNING):
+        site.state = loaded(snapshot.encode(site.state))
+        site.do()
+    assert cancelled(site) == RUNNING
+    assert (site.state_of(chain[1]), site.state_of(chain[-1])) == ("cancelled", "held")

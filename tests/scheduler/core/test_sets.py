@@ -340,3 +340,16 @@ def test_a_part_that_is_already_stopping_gets_a_new_ticket_when_its_set_fails():
     site.report(0, "1", CRASH)
     assert site.state.jobs["2"].set_end == "fail"
     assert desired(site.state, 1).launches[0].ticket != before and 1 in site.state.changes.servers
+
+
+@pytest.mark.parametrize("only", ["pending", "queued"])
+@pytest.mark.parametrize("named", [("1", "2"), ("2",)], ids=["by its number", "by a filter"])
+def test_a_cancellation_of_what_waits_does_not_tear_a_set_that_is_restarting(only, named):
+    site = running(*[replace(ONE, restarts=1)] * 2)
+    site.report(1, "2", CRASH)
+    site.wait(2)
+    site.do(commands.Cancel(named[0], "alice", only, named[1:], len(named) > 1))
+    assert states(site) == ["stopping", "queued"]
+    site.report(0, "1", TOLD)
+    site.do(commands.Cancel(named[0], "alice", only, named[1:], len(named) > 1))
+    assert states(site) == ["cancelled"] * 2

@@ -83,6 +83,7 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
     replica, (found, plain) = call.replica, await _found(call)
     groups = [it for it in _groups(call, found, plain) if _has_work(replica, it)]
     errors, until_s = list[BaseException | None](), timeouts.now_s() + timeouts.REQUEST_S / 3
+    unreached = list[str]()
     has_slow_waves = call.input.state and any(it.array for it in found.values())
     for wave in _waves(replica.state, groups, call.input.state):
         async with call.services.waves:
@@ -91,7 +92,8 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
         if any(it and not (isinstance(it, Refused) and _is_of_one_job(it)) for it in errors):
             break
         if any(map(_is_put_off, errors)) or (has_slow_waves and timeouts.now_s() > until_s):
-            errors += [Refused("retry_later", "send it alone")] * (len(groups) - len(errors))
+            unreached = [name for own in groups[len(errors) :] for name in own]
+            errors += [Refused("retry_later", "send it again")] * (len(groups) - len(errors))
             break
     try:
         for own, error in zip(groups, errors, strict=False):
@@ -102,7 +104,8 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
                 raise error
         for name in found.keys() - plain:
             await _await_elements(replica, found[name])
-        return await _as_they_are_now(replica, found, plain if call.input.brief else set())
+        answer = await _as_they_are_now(replica, found, plain if call.input.brief else set())
+        return replace(answer, unreached=unreached)
     except Refused as refusal:
         if all(isinstance(it, Refused) and it.problem.code != "unknown" for it in errors):
             raise

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.model import api, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.model.listings import MOST_ROWS, JobRow, JobRows, RowQuery
+from hocket.model.parts import split_label
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.indexes.jobs import Jobs, Kind, kinds_in
 from hocket.scheduler.api.job_summaries import in_its_pool, summary
@@ -34,7 +35,8 @@ handlers = Handlers()
 
 @handlers.of(routes.JOBS)
 async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
-    query = replace(call.input, user=whose(call, call.input.user))
+    before = call.input.before and split_label(call.input.before)[0]
+    query = replace(call.input, user=whose(call, call.input.user), before=before)
     jobs = await _listed(call, query)
     array, index = split_id(query.search or "")
     if index is not None and not (query.array or query.key):  # no other list has elements
@@ -42,6 +44,8 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
             found = {it.job: it for it in jobs + await _listed(call, replace(query, array=array))}
             jobs = [found[job] for job in sorted(found, key=id_order, reverse=True)]
     shown = [with_use(call.replica.uses, one) for one in jobs[: query.limit]]
+    if query.forgotten:  # release 0.4 then cancels each `job`, and a first part's names its set
+        shown = [replace(it, job=it.label) if it.part and not it.part.index else it for it in shown]
     return api.JobList(shown, more=len(jobs) > query.limit)
 
 

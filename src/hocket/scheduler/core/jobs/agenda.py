@@ -2,14 +2,15 @@
 
 One job's end may end a chain of 100,000 others, which would hold up every replica for seconds. So
 the jobs and arrays that need a follow-up are listed in the ledger, and each entry works on the list
-for a while. Users take turns. Usually the entry that made the work also finishes it.
+for a while. Users take turns. A user's arrays that are being cancelled have a turn of their own,
+since their elements run meanwhile. Usually the entry that made the work also finishes it.
 """
 
 from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.jobs import admission, arrays, dependencies, revocations
 from hocket.scheduler.core.state import chores
 from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.state import CANCELLING, State
 
 STEPS_AN_ENTRY = 400  # each changes about one job
 
@@ -20,15 +21,15 @@ def work(state: State) -> None:
     position, steps = state.agenda_steps
     steps = steps if position == ledger.position else 0
     while ledger.agenda and steps < STEPS_AN_ENTRY and (turn := next_turn(state)):
-        user, name = turn
-        chores.begin(state, "a follow-up", user, f"job {name}")
-        own, job = ledger.agenda.pop(user), state.jobs.get(name)
+        line, name = turn
+        chores.begin(state, "a follow-up", line.removesuffix(CANCELLING), f"job {name}")
+        own, job = ledger.agenda.pop(line), state.jobs.get(name)
         if name == next(reversed(own)):
             own.popitem()  # which leaves no hole for the next turn to pass
         else:
             del own[name]
         if own:
-            ledger.agenda[user] = own
+            ledger.agenda[line] = own
         before = state.changes.side_effects
         if job and revocations.advance(state, job):
             state.follow_up(job)
@@ -42,13 +43,14 @@ def work(state: State) -> None:
 
 
 def next_turn(state: State) -> tuple[str, str] | None:
-    """The first user's last job, of those that are not barred."""
+    """The first line's last job, of those that are not barred."""
     barred = state.ledger.bars and chores.Barred(state, "a follow-up")
-    for user, own in state.ledger.agenda.items():
+    for line, own in state.ledger.agenda.items():
+        user = line.removesuffix(CANCELLING)
         if not (barred and barred.has(user, "")):
             for name in reversed(own):
                 if not (barred and barred.has(user, f"job {name}")):
-                    return user, name
+                    return line, name
     return None
 
 

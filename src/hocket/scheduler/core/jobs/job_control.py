@@ -30,7 +30,7 @@ def cancel(state: State, command: commands.Cancel, spared: Container[str] = ()) 
         return None
     if job.array:
         _cancel_array(state, job, states, command.by, spared)
-    elif (parts.held_up_by(state, job) or job).state in states and job.id not in spared:
+    elif parts.state_with_its_set(state, job) in states and job.id not in spared:
         job = elements.find(state, job.id).with_backoff(
             cancelled_with_its_set=command.is_of_the_set
         )

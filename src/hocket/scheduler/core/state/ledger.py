@@ -107,7 +107,7 @@ class Ledger(Struct):
     lags: dict[str, dict[str, Lag]] = {}  # likewise
     keys: tuple[str, ...] = ()  # the names of the leader's, once it has said; see `sealing`
     revoked_ms: dict[str, int] = {}  # by identity: what was issued up to then is void
-    agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
+    agenda: dict[str, dict[str, None]] = {}  # by user's line, the jobs that need a follow-up
     departures: dict[
         int, float
     ] = {}  # servers, oldest first, with when to book theirs at the latest

@@ -2,6 +2,7 @@
 
 import math
 
+from hocket.model.api import JobState
 from hocket.model.messages import PlacedPart
 from hocket.model.parts import MOST_PARTS
 from hocket.scheduler.core.state.job import Job
@@ -36,6 +37,13 @@ def held_up_by(state: State, job: Job) -> Job | None:
     """A held part without which this queued one cannot start."""
     own = of(state, job) if job.starts_with and job.state == "queued" else ()
     return next((each for each in own if each.holds or each.awaits), None)
+
+
+def state_with_its_set(state: State, job: Job) -> JobState:
+    """A part that waits for others to stop, or for a hold to end, is as far along as they are."""
+    own = of(state, job) if job.starts_with and not job.is_placed else ()
+    begun = (it for it in own if it.is_placed and not (it.latest.standby or it.cancelled))
+    return (next(begun, None) or held_up_by(state, job) or job).state
 
 
 def script_of(state: State, job: Job) -> Job | None:

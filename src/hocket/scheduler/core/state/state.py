@@ -33,6 +33,9 @@ HISTORY_EVENTS = 40
 FREE_EVENTS = 5  # of a job's history; any more count towards its size
 ARRAY_EVENTS = 10  # none of which counts, since an array's size is that of each of its elements
 EVENT_BYTES = 120  # beside its text
+CANCELLING = (
+    " (cancelling)"  # after a name, which has no space: that user's second line; see `agenda`
+)
 _NO_SERVER = Server(removed=True)
 WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only their free events
 
@@ -305,7 +308,8 @@ class State:
 
     def follow_up(self, job: Job) -> None:
         """Puts on the `agenda` an array, a job that others await, or one with spare slots."""
-        self.ledger.agenda.setdefault(job.user, {})[job.id] = None
+        is_stopping = job.array is not None and job.array.stopping_from is not None
+        self.ledger.agenda.setdefault(job.user + CANCELLING * is_stopping, {})[job.id] = None
 
     def put_server(self, number: int, server: Server) -> None:
         if number == len(self.servers):
