@@ -30,6 +30,21 @@ await '[ -e site/guest/terms/2.hosts ] && [ "$(wc -l <moves)" = 2 ]'
 touch moves.go stays.go && await "hocket wait $moves && hocket wait $stays"
 hocket down && await '[ -z "$(squeue -h)" ]'
 """
+IN_A_CHAIN = """
+cat >first.sh <<'END'
+#!/bin/bash
+[ -e once ] || { touch once; scontrol requeue $SLURM_JOB_ID; sleep 600; }
+sbatch --parsable -N2 --gpus-per-node=2 -o guest-%j.out --wrap 'srun hocket up' >guest
+END
+is() { [ "$(squeue -h -j $1 -O State,RestartCnt | xargs)" = "$2" ]; }
+hasten() { await "is $1 'PENDING 1'" && scontrol update job=$1 starttime=now+2; }
+sbatch first.sh && hasten 1 && await '[ -s guest ]' && await "up n1 up n2 up"
+job=$(submit --hold -- true)
+scontrol requeue 2 && hasten 2 && await "is 2 'RUNNING 1'"
+await "up n1 up n2 up && hocket release $job" && hocket wait "$job"
+hocket status "$job" --json >job
+hocket down && await '[ -z "$(squeue -h)" ]'
+"""
 
 
 def on_login_node(script, folder):
@@ -54,6 +69,14 @@ def test_a_node_that_slurm_takes_away_is_fenced_and_its_replica_moves(tmp_path):
     hosts = json.loads((tmp_path / "site/guest/terms/2.hosts").read_text())
     assert hosts == ["n1", "n3", "n4"]
     assert [len((tmp_path / it).read_text()) for it in ("moves", "stays")] == [2, 1]
+
+
+@pytest.mark.slow
+def test_a_guest_that_a_requeued_job_submitted_goes_on_after_its_own_requeue(tmp_path):
+    """Its first run inherits a SLURM_RESTART_COUNT of 1, which is also its second run's."""
+    functions = SCRIPT.read_text().partition("\n\n")[0]
+    on_login_node(f"{functions}{IN_A_CHAIN}", tmp_path)
+    assert json.loads((tmp_path / "job").read_text())["state"] == "succeeded"
 
 
 @pytest.mark.slow

@@ -8,6 +8,7 @@ from hocket.scheduler.core.jobs import admission, history
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Cancel, PutOnHold, Submit
 from hocket.scheduler.core.state.history_marks import Link
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.core.test_arrays import counts, queued, sweep
 
@@ -93,3 +94,13 @@ def test_a_cancelled_array_ends_once_the_machines_are_trusted_after_a_restore(si
     assert not site.state.unheard and counts(site, array) == {"held": 1000}
     site.do(commands.TrustMachines())
     assert site.state_of(array) == "cancelled"
+
+
+@known_bug("room for all elements would keep millions of them from waiting")
+def test_an_accepted_array_can_run_over_a_hundred_elements_in_a_full_queue(site, monkeypatch):
+    monkeypatch.setattr(admission, "ACTIVE_BYTES", 230 * admission.JOB_BYTES)
+    site.submit(sweep("0-9999"))
+    fill(site, "alice")
+    site.place("1_0", 0)
+    with the_bug():
+        assert "1_100" in queued(site)

@@ -7,6 +7,7 @@ import pytest
 
 from hocket.scheduler import timeouts
 from hocket.scheduler.replication.rush import Rush
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.simulation.world import World
 
 
@@ -49,3 +50,15 @@ def test_so_do_the_checks_of_memory_and_indexes(monkeypatch: pytest.MonkeyPatch)
         for until_s, divergences in (30.0, 0), (70.0, 1):
             world.timeline.run_until(until_s)
             assert replica.comparison.divergences == divergences
+
+
+@known_bug("comparing while every record changes kept a full site from starting")
+def test_a_replica_that_starts_in_a_rush_gives_no_answers_from_a_wrong_state(monkeypatch) -> None:
+    monkeypatch.setattr(Rush, "is_on", True)
+    with closing(World(0)) as world:
+        world.timeline.run_until(5.0)
+        (replica := world.network.nodes[0].replica).state.ledger.quotas["planted"] = 1
+        assert not replica.failure
+        world.timeline.run_until(25.0)
+        with the_bug():
+            assert replica.comparison.divergences
