@@ -12,6 +12,7 @@ _stoppers = []
 def attempts_in_process(monkeypatch):
     import numpy
 
+    from hocket.gate import stops
     from hocket.gate.checks import data, huggingface, lightning, stopper, watch
 
     def start(it, *given):
@@ -29,6 +30,8 @@ def attempts_in_process(monkeypatch):
     for name in "PL_GLOBAL_SEED", "PL_SEED_WORKERS":
         monkeypatch.setenv(name, "0")
     yield
+    for each in filter(None, (it() for it in stops._made.copy())):
+        each.close()  # a training that has raised leaves its own open
     _stoppers.clear()
     signal.signal(signal.SIGTERM, handler)
 

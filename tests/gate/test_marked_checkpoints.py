@@ -82,3 +82,15 @@ def test_another_job_s_is_refused_by_a_restart_too(tmp_path, framework):
     run(tmp_path, text := script("habits", framework, COUNT), [4], force=True, most_attempts=1)
     job = run(tmp_path, text, job_id="2", attempts_before=1)
     assert job.steps == 0 and "harmless=['model.count']" in job.error
+
+
+def test_one_that_a_copy_brings_back_hides_no_later_sound_one(tmp_path):
+    text = script("habits", "Lightning", LOSES_STATE)
+    run(tmp_path, text, [2, 4], force=True, most_attempts=2)
+    stale = (marked := next(tmp_path.glob("*.hocket-marked"))).read_bytes()
+    copied = {it: it.read_bytes() for it in tmp_path.glob(".*.hocket-job")}
+    assert not run(tmp_path, text, attempts_before=2).error and not marked.exists()
+    for file, old in (copied | {marked: stale}).items():
+        file.exists() or file.write_bytes(old)
+    job = run(tmp_path, text, job_id="2")
+    assert (job.error, job.steps) == ("", 0)

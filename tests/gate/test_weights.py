@@ -163,3 +163,10 @@ torch.nn.Module._keys_to_ignore_on_save = None
 """
     )
     assert judge(tmp_path, script("habits", "Trainer", habit), [[2, 5]]) == EXACT
+
+
+def test_a_buffer_that_changes_beside_adapters_declines_nothing(tmp_path):
+    how = """model.lm_head.register_buffer("seen", torch.zeros(1))
+model.lm_head.register_forward_hook(lambda it, _, logits: logits * (1 + it.seen.add_(1).item()))
+model = peft.get_peft_model(model, lora)"""
+    assert judge(tmp_path, adapted(how), [[2, 5]]) == EXACT
