@@ -9,3 +9,4 @@ An independent test of the fixes found it. `sacct` had no start, nodes or GPUs f
 **The test.** `test_it_is_then_shown_with_its_run_and_not_as_having_waited` in `tests/scheduler/core/test_ends_of_sets.py`.
 
 While it waited for its script, `squeue` gave it the reason `JobArrayTaskLimit`. That is now `TimeLimit`.
+`scancel --signal` of its job now passes it over, as it does an array's waiting elements.

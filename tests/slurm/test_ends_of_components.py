@@ -122,6 +122,7 @@ def test_a_component_that_awaits_its_script_is_pending_for_its_time_limit(client
     job = sbatch(f"\n{SHAPES['two'][0]} -t 0:01\nuntil [ -e go ]; do sleep 0.1; done", "-t 10")
     eventually(lambda: later(client, job)[0].state == "held")
     assert printed(f"squeue -h -j {job}+1 -o %r") == "TimeLimit"
+    printed(f"scancel --signal=CONT {job}")
     Path("go").touch()
     client.wait(job, DEADLINE_S)
 

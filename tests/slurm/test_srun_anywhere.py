@@ -152,3 +152,8 @@ def test_a_new_job_s_tasks_have_no_variable_of_an_earlier_allocation(commands):
 def test_a_terminal_s_only_task_awaits_no_other_rank(commands):
     line = "salloc -Q -n2 -G2 srun --pty printenv WORLD_SIZE LOCAL_WORLD_SIZE </dev/null"
     assert [word[-1] for word in printed(line).split()] == ["1", "1"]
+
+
+def test_the_number_of_another_slurms_job_is_not_taken_for_ours(commands):
+    done = shell("SLURM_CLUSTER_NAME=outer SLURM_JOB_ID=1 srun true")
+    assert done.returncode == 1 and "a job of the cluster outer" in done.stderr

@@ -25,7 +25,7 @@ from hocket.client.errors import Refused, naming_the_key, submitted
 from hocket.client.logins import login_variables
 from hocket.client.steps import Output, Step, StepLost, StepSpec, Window
 from hocket.model import patterns
-from hocket.model.batch import KILL_WAIT_S, STEPS_VARIABLE, through_env
+from hocket.model.batch import CLUSTER_NAME, KILL_WAIT_S, STEPS_VARIABLE, through_env
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words, to_spec
 from hocket.slurm import pyxis
@@ -62,6 +62,10 @@ def srun(arguments: Sequence[str]) -> int:
     for name in sorted(given.keys() & {"input", "output", "error"}) if window else ():
         raise cannot_honour(f"--{name} with --pty", "its task has the terminal")
     options = overridden(SRUN.from_variables(os.environ, given), given)
+    cluster = os.environ.get("SLURM_CLUSTER_NAME", CLUSTER_NAME)
+    if cluster != CLUSTER_NAME and "jobid" in options.keys() - given.keys():
+        why = f"that is a job of the cluster {cluster}; unset it, or give --jobid"
+        raise cannot_honour(f"SLURM_JOB_ID={options['jobid']}", why)
     if given.pop("jobid", None) == "":
         raise HocketError("--jobid is empty")
     if "chdir" in options:

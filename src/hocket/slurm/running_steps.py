@@ -141,7 +141,7 @@ def signal_each(
     chosen: Callable[[list[str]], list[JobSummary]],
     names: list[str],
 ) -> None:
-    """An array's waiting elements are passed over, if any other runs."""
+    """An array's waiting elements, or a set's parts, are passed over, if any other runs."""
     wanted, key = signal_named(options.get("signal", "KILL")), secrets.token_hex(12)
     usual: Receivers = "all" if "full" in options else "script" if "batch" in options else "tasks"
     targets: dict[str, tuple[JobSummary | None, str]] = {}
@@ -157,9 +157,9 @@ def signal_each(
             jobs, refusals[name], targets[name] = [], refusal, (None, number)
         if jobs and number.isdecimal() and "quiet" not in options:
             named_steps[name] = {f"{it.label}.{number}" for it in jobs}
-        arrays = {words.array_id(it) for it in jobs if it.state not in PENDING and "_" in it.job}
+        at_work = {_whole_of(it) for it in jobs if it.state not in PENDING}
         for each in jobs:
-            if not (each.state in PENDING and words.array_id(each) in arrays):
+            if not (each.state in PENDING and _whole_of(each) in at_work):
                 targets[f"{each.label}.{number}".rstrip(".")] = each, number
         if name and not jobs and options.keys() <= {"signal", "full", "batch", "verbose"}:
             targets[name] = None, number
@@ -184,6 +184,10 @@ def signal_each(
     reached = set(for_each(list(targets), send, is_outage=partial(_is_away, client)))
     if missed := [name for name, its in named_steps.items() if its.isdisjoint(reached)]:
         raise HocketError(f"there is no running step {missed[0]}")
+
+
+def _whole_of(job: JobSummary) -> str:
+    return job.part.first(job.job) if job.part else words.array_id(job)
 
 
 def _is_away(client: Client) -> bool:
