@@ -426,10 +426,10 @@ def test_a_task_has_its_script_s_locale_and_no_variable_is_lost_in_silence(clien
         #SBATCH -n1
         unset LC_ALL LC_CTYPE
         LANG=C srun sh -c 'echo ${LC_CTYPE-unset}'
-        LATIN=$(printf 'caf\\351') srun echo ran 2>said || echo refused
+        LATIN=$(printf 'caf\\351') srun printenv LATIN >seen
         """)
-    assert output(client, job, "failed") == ["unset", "refused"]
-    assert "LATIN" in Path("said").read_text()
+    assert output(client, job) == ["unset"]
+    assert Path("seen").read_bytes() == b"caf\xe9\n"
 
 
 @pytest.mark.usefixtures("commands")
