@@ -142,7 +142,7 @@ class Calendar(Feature):
                 self.checks.counts["starts in a reservation"] += bool(self._own(job))
         for job in state.placed():
             attempt, spec = (job.id, job.attempt), job.spec
-            is_late = state.ledger.date_s - job.latest.placed_s > LATE_S
+            is_late = state.ledger.at_s - job.latest.placed_s > LATE_S
             if job.state == "starting" and is_late and self._closed(job, math.inf):
                 self.checks.excuse(attempt)
             if isinstance(command, c.MakeWay) and (command.job, command.attempt) == attempt:
