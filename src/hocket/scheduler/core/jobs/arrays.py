@@ -88,7 +88,9 @@ def hold_for_restore(state: State, array: Job) -> None:
     if (first := elements.first_unmade(array)) and not array.cancelled:
         doubt = doubts.why_held(state, first)
         state.put_job(replace(array, array=replace(array.progress, doubt=doubt)))
-        for job_id in sorted(job for jobs in state.orphans.values() for job in jobs):
+        for job_id in sorted(
+            job for it in state.orphaned_on(array.id) for job in state.orphans[it]
+        ):
             if job_id.startswith(f"{array.id}_"):
                 recorded(state, job_id)
 

@@ -44,8 +44,7 @@ def may_have_a_forgotten_namesake(state: State, job: Job) -> bool:
     """Until every server has reported, and while a task with no ticket is spared."""
     if not is_singleton(job.spec):
         return False
-    spared = (each for number in state.orphans for each in state.servers[number].spared)
-    return state.quotas_in_doubt or any(each not in state.jobs for each in spared)
+    return state.quotas_in_doubt or any(each not in state.jobs for each in state.spared)
 
 
 def check_renaming(state: State, job: Job, name: str, by: str) -> None:

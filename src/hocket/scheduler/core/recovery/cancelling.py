@@ -53,8 +53,7 @@ def _spared(state: State, job: Job, command: commands.Cancel) -> set[str]:
 
 
 def _running_though_held(state: State, job: Job) -> list[Job]:
-    names = {each for number in state.orphans for each in state.servers[number].spared}
-    own = (state.jobs.get(it) for it in sorted(names) if job.id in (it, split_id(it)[0]))
+    own = (state.jobs.get(it) for it in sorted(state.spared) if job.id in (it, split_id(it)[0]))
     return [each for each in own if each and each.may_have_run and not each.cancelled]
 
 

@@ -22,7 +22,8 @@ FLAT = """server_numbers unmade dropped held_by_restore partly_gone with_lost_pe
     asked_to_stop set_aside found_slow unheard silent fenced with_power_orders orphans held_by
     queued_for active_bytes active_bytes_of finished_bytes finished_bytes_of borrowed_by
     evicting starting_tasks on_loan timed"""
-GROUPED = "by_state by_key finished_of dependents sick_and_busy attached awaiting claims_on"
+GROUPED = """by_state by_key finished_of dependents sick_and_busy attached awaiting claims_on
+    orphaned spared"""
 
 Indexes = dict[tuple[object, ...], object]  # by name, and then by the part of it
 

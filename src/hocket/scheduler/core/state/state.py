@@ -119,10 +119,13 @@ class State:
         self.sick_and_busy: defaultdict[str, set[int]] = defaultdict(set)  # servers, by pool
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
+        self._unheard_from = 0  # no earlier server is
         self.silent: set[int] = set()  # servers
         self.fenced: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
+        self.orphaned: dict[str, set[int]] = {}  # those servers, by job and by array
+        self.spared: dict[str, set[int]] = {}  # likewise by job, where they spare it
         self.awaiting: dict[int, set[str]] = {}  # by server, the jobs whose `found` awaits it
         self.counters = ServerCounters()
         self.fleets: defaultdict[str, Fleet] = defaultdict(Fleet)  # by pool
@@ -154,7 +157,7 @@ class State:
         """Whether a server that has yet to report may have this job, which the log lacks."""
         name = split_id(job_id)[0]
         is_lacked = name.isdecimal() and self.ledger.recovery.lacks(int(name))
-        return is_lacked and self.awaits_a_server() and not self.orphaned_on(job_id)
+        return is_lacked and self.awaits_a_server() and job_id not in self.orphaned
 
     def row_of(self, task: Task) -> Row:
         return self.jobs[task.job].latest.rows[task.node_rank]
@@ -178,15 +181,14 @@ class State:
 
     def orphaned_on(self, job_id: str) -> set[int]:
         """The servers that run a task of this job, or of its elements, unknown to the log."""
-        orphans = ((number, job) for number, jobs in self.orphans.items() for job in jobs)
-        return {number for number, job in orphans if job_id in (job, split_id(job)[0])}
+        return set(self.orphaned.get(job_id, ()))
 
     def is_spared(self, job_id: str) -> bool:
-        return any(job_id in self.servers[number].spared for number in self.orphans)
+        return job_id in self.spared
 
     def why_it_may_run(self, job_id: str) -> str | None:
         """Why an attempt that the restored backup does not know of may still be running."""
-        if servers := self.orphaned_on(job_id):
+        if servers := self.orphaned.get(job_id):
             return f"it still runs on {self.server_name(min(servers))}"
         return (server := self.unheard_server()) and f"it may be running on {server}"
 
@@ -196,7 +198,9 @@ class State:
             why = "which the backup lacks; add it again"
             return f"server {self.ledger.recovery.unlisted[0]}, {why}"
         if self.unheard:
-            name = self.server_name(min(self.unheard))
+            while self._unheard_from not in self.unheard:
+                self._unheard_from += 1
+            name = self.server_name(self._unheard_from)
             return f"{name}, which has not reported or been fenced since the restore"
         if self.ledger.recovery.superseded:
             name = self.server_name(self.ledger.recovery.superseded[0])
@@ -330,6 +334,23 @@ class State:
             if number in self.claims_on:
                 self.changes.claimed.append(number)
 
+    def _index_orphans(self, number: int, old: Server, server: Server) -> None:
+        def names(of: Server) -> tuple[set[str], set[str]]:
+            arrays = (split_id(job)[0] for job in of.orphans)
+            return {*of.orphans, *arrays}, set(of.spared if of.orphans else ())
+
+        self.orphans.pop(number, None)
+        if server.orphans:
+            self.orphans[number] = server.orphans
+        indexes = self.orphaned, self.spared
+        for index, before, now in zip(indexes, names(old), names(server), strict=True):
+            for name in now:
+                index.setdefault(name, set()).add(number)
+            for name in before - now:
+                index[name].remove(number)
+                if not index[name]:
+                    del index[name]
+
     def _index_server(self, number: int, old: Server, server: Server) -> None:
         if old.replica is not None:
             self.attached[old.replica].discard(number)
@@ -348,9 +369,10 @@ class State:
                 index.add(number)
             elif index:
                 index.discard(number)
-        self.orphans.pop(number, None)
-        if server.orphans:
-            self.orphans[number] = server.orphans
+        if server.unheard:
+            self._unheard_from = min(self._unheard_from, number)
+        if old.orphans or server.orphans:
+            self._index_orphans(number, old, server)
         rack, pool = self.ledger.cluster.rack_of[number], self.ledger.cluster.pool_of(number)
         sick = self.sick_and_busy[pool.name]
         (sick.add if server.sick and server.tasks else sick.discard)(number)
