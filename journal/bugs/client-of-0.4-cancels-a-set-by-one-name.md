@@ -4,7 +4,7 @@
 
 **What failed first.** The plan was that a request must say that it means the whole set. But the cancellations of 0.4 and 0.5 are the same bytes, and 0.5 documents that the number means the set. Read as the first part, 0.5's `hocket cancel 12` would say that the set is cancelled, and leave its other parts running. So it was judged to have no fix.
 
-**The fix.** The *list* before the cancellation does differ. `hocket cancel` and `scancel` of 0.4 ask for it with `forgotten=true`, which nothing else in 0.4, and no later client, sends. Such a list gives a first part's `job` as `12+0`, which that client then cancels. A page can end with that name, so `before` takes it too.
+**The fix.** The *list* before the cancellation does differ. `hocket cancel` and `scancel` of 0.4 ask for it with a state and `forgotten=true`, which nothing else in 0.4, and no later client, sends. Such a list gives a first part's `job` as `12+0`, which that client then cancels. A page can end with that name, so `before` takes it too.
 
 **What stays.** A program that lists jobs itself must cancel a first part as `12+0`, as the manual says. `hocket wait 12` of 0.4 waits for the first part only, since it reads that part's status, which every client does.
 

@@ -44,7 +44,7 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
             found = {it.job: it for it in jobs + await _listed(call, replace(query, array=array))}
             jobs = [found[job] for job in sorted(found, key=id_order, reverse=True)]
     shown = [with_use(call.replica.uses, one) for one in jobs[: query.limit]]
-    if query.forgotten:  # release 0.4 then cancels each `job`, and a first part's names its set
+    if query.forgotten and query.state:  # 0.4 then cancels each `job`, and 12 would name a set
         shown = [replace(it, job=it.label) if it.part and not it.part.index else it for it in shown]
     return api.JobList(shown, more=len(jobs) > query.limit)
 
