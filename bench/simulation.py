@@ -30,6 +30,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from bench.tiny import add_tiny
+from tests import braked_jobs
 from tests.scheduler.generated.at_rest import check_rest
 from tests.scheduler.generated.checks import check_commands
 from tests.scheduler.generated.longest import check_longest
@@ -72,7 +73,10 @@ KINDS: dict[str, Callable[[int], Checks]] = {
 
 def run_seed(run: Callable[[int], Checks], seed: int) -> Counter[str]:
     try:
-        return run(seed).counts
+        braked_jobs.take()
+        counts = run(seed).counts
+        assert not (braked := braked_jobs.take()), braked[0]
+        return counts
     except Exception:
         print(f"Seed {seed} fails:\n{traceback.format_exc(limit=-3)}", file=sys.stderr)
         return Counter(violations=1)

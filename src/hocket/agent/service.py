@@ -132,6 +132,7 @@ async def serve(settings: AgentSettings) -> None:
             use=UseMeter(processes, runner.progress, host.devices, use_record),
             machine=structs.replace(
                 _machine(host),
+                hooks_s=_hooks_s(settings, host),
                 ipv4=ipv4,
                 interfaces=interfaces,
                 board=_board(),
@@ -276,6 +277,12 @@ def _health_check(
     if host.devices.is_real:
         return replace(check, check_devices=partial(host.devices.check, is_idle=is_idle))
     return check if check.command else None
+
+
+def _hooks_s(settings: AgentSettings, host: Host) -> float:
+    check, hooks = settings.health_check, settings.hooks
+    checks_s = check.timeout_s * (bool(check.command) + host.devices.is_real)
+    return min(checks_s + hooks.timeout_s * (bool(hooks.prolog) + bool(hooks.epilog)), 1e9)
 
 
 def _hook_runner(commands: HookCommands, host: Host) -> HookRunner | None:

@@ -42,6 +42,8 @@ class Placed(Struct, frozen=True, omit_defaults=True, gc=False):
     saving: bool = False  # it saves a checkpoint for that, and will be queued again
     still_on: tuple[int, ...] = ()  # the servers of its last tasks, once it has given back the rest
     saved_s: float | None = None  # when a borrower is last known to have written a checkpoint
+    may_decline: bool = False  # its stop
+    launch_s: float = 0.0  # that it took to begin, if that was longer than usual
 
 
 class Ended(Struct, frozen=True, gc=False):
@@ -110,6 +112,7 @@ class ServerView(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     memory_gib: float = 0.0
     has_runtime: bool = False  # for containers
     is_silent: bool = False  # whatever else is wrong, so its jobs could not answer a stop
+    hooks_s: float = 0.0  # the longest that its hooks can put off a start
 
 
 Holder = tuple[str, str, str]  # of accelerators: a pool, a tenant and a user

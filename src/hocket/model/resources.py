@@ -148,6 +148,8 @@ class Machine(Struct, frozen=True, omit_defaults=True, gc=False):
     interfaces: Annotated[str, Meta(max_length=1024)] = ""  # as Gloo should name them, likewise
     credentials_end_s: Annotated[int, Meta(ge=0, le=2**53)] = 0  # when the agent's expire, likewise
     lacks_tap: bool = False  # it was installed with no compiler
+    # The longest that a health check, an epilog and a prolog can put off a start.
+    hooks_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
 
 
 UNMEASURED = Machine()

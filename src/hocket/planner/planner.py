@@ -33,6 +33,7 @@ from hocket.model.server_set import NONE
 from hocket.planner.island_search import Want
 from hocket.planner.job import Job
 from hocket.planner.lending.lender import Lender
+from hocket.planner.lending.recall import Recall
 from hocket.planner.name_order import NameOrder
 from hocket.planner.queueing.calendar import Calendar
 from hocket.planner.queueing.contenders import contenders
@@ -41,6 +42,7 @@ from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import LONGEST_FRONT, Queue, User
 from hocket.planner.queueing.quotas import End, InLine, QuotaLine, counted_on_s, end_of
 from hocket.planner.slots import Slots, whole_segments
+from hocket.planner.stops.brake import Brake
 
 __all__ = ["ENDING_S", "TICK_S", "Job", "Planner"]
 
@@ -77,7 +79,8 @@ class Planner(ABC):
         self.running: dict[str, Job] = {}  # but for borrowers, which only the lender knows
         self._running_of = defaultdict[str, dict[str, Job]](dict)  # the same, by tenant
         self._ends = defaultdict[str, dict[str, End]](dict)  # likewise
-        self.lender = Lender(self.slots, self.calendar, self._scene)
+        self._lend_with(Lender(self.slots, self.calendar, self._scene))
+        self.brake = Brake()
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
         self.is_spent = False  # and that was as much as a whole round may take
@@ -94,6 +97,7 @@ class Planner(ABC):
         self.held: Counter[str] = Counter()  # accelerators, by tenant
         self._lingering: dict[str, _Lingering] = {}  # by job
         self._ending: dict[int, tuple[str, float]] = {}  # by such a server: the tenant, until when
+        self._launches_s: dict[str, float] = {}  # of running jobs, those that took long
         self._in_backoff: dict[str, Request] = {}  # jobs that keep servers, and so their quota
         self._order_names()
         # Since the last round, whether servers have other equipment, and have come or gone.
@@ -106,9 +110,15 @@ class Planner(ABC):
     def decide(self, now_s: float) -> list[Decision]:
         """Do a bounded amount of work."""
 
+    def _lend_with(self, lender: Lender) -> None:
+        self.lender = lender
+        self.queue.kinds.recall = Recall(self.slots, lender.borrowers, lender.graces, self.calendar)
+
     def share_quotas_with(self, others: Iterable["Planner"]) -> None:
         """The planners of the site's other pools."""
         self._pools = [self, *others]
+        for pool in self._pools:
+            pool.brake = self.brake
 
     def stand_by(self) -> None:
         """In place of `decide`, while another planner decides. Drops the work that facts left."""
@@ -144,6 +154,7 @@ class Planner(ABC):
         self._is_resized = self._has_other_servers = False
         self._has_news |= self._was_behind
         self.lender.catch_up()
+        self.queue.kinds.follow_loans()
         kinds = self._running_kinds
         for name in (*self._watched(), *kinds.take_changed()) if kinds.is_behind else ():
             if job := self.running.get(name):
@@ -181,6 +192,7 @@ class Planner(ABC):
                     if request.borrow:
                         self.lender.follow(JobView(request.name, request, at), self._leads)
                     else:
+                        self._note_launch(request.name, at)
                         self._adopt(Job(request, at.placement, at.started_s, at.plan, at.profile))
             case WaitingJobs():
                 for request in fact.requests:
@@ -203,6 +215,7 @@ class Planner(ABC):
 
     def _follow_job(self, view: JobView) -> None:
         self._heard += 1
+        self.brake.follow(view, self.calendar.now_s)
         name, request, placed = view.job, view.request, view.placed
         whole = placed if placed and not placed.still_on else None
         if (job := self.running.get(name)) and not (whole and job.is_at(whole, self._leads)):
@@ -212,13 +225,14 @@ class Planner(ABC):
         if request and whole:
             self._follow_running(request, whole)
         elif waiting := view.waiting:
-            if not self.queue.has(waiting):
+            if not self.queue.has(waiting := self.brake.on(waiting)):
                 self._enqueue(waiting)
             self._has_news |= self._promises.follow(name, view.standing)
         else:
             self._forget(name)
 
     def _follow_running(self, request: Request, placed: Placed) -> None:
+        self._note_launch(request.name, placed)
         if (job := self.running.get(request.name)) is None:
             self._promises.forget(request.name)
             self._adopt(
@@ -228,6 +242,10 @@ class Planner(ABC):
         request = self._running_kinds.add(request).on(request)
         if (job.request, job.started_s) != (request, placed.started_s):
             self._revise(job, request, placed.started_s)
+
+    def _note_launch(self, name: str, placed: Placed) -> None:
+        if placed.launch_s:
+            self._launches_s[name] = placed.launch_s
 
     def _follow_backoff(self, view: JobView) -> None:
         if known := self._in_backoff.pop(view.job, None):
@@ -268,6 +286,7 @@ class Planner(ABC):
             self._is_resized |= self.slots.fleet.equip(server, *equipment)
             (silent.add if view.is_silent else silent.discard)(server)
             self._promises.note_silence(server, view.silent_s)
+            self._promises.hooks.note(server, view.hooks_s)
             if view.usable == (server in self.slots.unusable):
                 self.slots.set_usable(server, view.usable)
                 self._has_other_servers = True
@@ -326,7 +345,8 @@ class Planner(ABC):
 
     def _note_its_end(self, job: Job) -> None:
         request = job.request
-        self._promises.take(job.placement, request.killed_s(job.started_s))
+        hooks_s = max(0.0, self._promises.hooks.longest_s - self._launches_s.get(request.name, 0.0))
+        self._promises.take(job.placement, request.killed_s(job.started_s + hooks_s))
         self._ends[request.tenant][request.name] = end_of(request, job.started_s)
 
     def _end(self, job: Job, ended: Ended | None) -> None:
@@ -337,6 +357,7 @@ class Planner(ABC):
         if not self._running_of[job.request.tenant]:
             del self._running_of[job.request.tenant], self._ends[job.request.tenant]
         self._running_kinds.discard(name)
+        self._launches_s.pop(name, None)
         self.lender.borrowers.unclaim(name)
         self.slots.release(job.placement)
         self._promises.release(job.placement)
@@ -643,7 +664,10 @@ class Planner(ABC):
 
     def _claim(self, name: str, placement: Placement, now_s: float) -> float:
         """When a job that is started there will run at the latest, since borrowers must leave."""
-        return now_s + self.lender.borrowers.claim(name, placement)
+        grace_s = self.lender.borrowers.claim(name, placement)
+        if self.lender.borrowers.are_claimed_by(name):
+            self.brake.note_evictions(name)
+        return now_s + grace_s
 
     def _run(self, job: Job) -> None:
         self.queue.discard(job.request.name)

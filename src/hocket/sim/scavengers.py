@@ -34,7 +34,7 @@ class Scavenging(Nested):
     def __init__(self, cluster: Cluster, queue: str, owners: str, borrowers: str) -> None:
         super().__init__(cluster, by_racks=True)
         self._reserves, self._seeks_racks = queue == "reserve", owners == "racks"
-        self.lender = _Scavengers(self, PATIENCE_S[borrowers])
+        self._lend_with(_Scavengers(self, PATIENCE_S[borrowers]))
         self._borrowers = self.lender.borrowers
         self._out: set[Job] = set()  # the borrowers that were counted out for the last owner
 

@@ -111,6 +111,48 @@ def test_the_cpu_job_of_a_reservation_evicts_as_few_borrowers_as_it_must(pools):
     assert sum(site.state.jobs[it].totals.evictions for it in borrowers) == 1
 
 
+def set_beside_a_borrower(pools, accelerators=4):
+    site = with_a_reservation(pools)
+    slow = replace(BORROWER, grace_s=100)
+    borrower = site.submit(slow, Conduct(DAY_S, stubborn=True), "bob")
+    site.run(60)
+    parts = RESERVED, replace(RESERVED, accelerators=accelerators, cores=None)
+    return site, borrower, [replace(it, restarts=0) for it in parts]
+
+
+@pytest.mark.parametrize("pools", [1, 2])
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_set_with_a_cpu_part_evicts_the_borrower_of_its_reservation(pools, has_election):
+    site, borrower, specs = set_beside_a_borrower(pools)
+    began_s, parts = site.now_s, site.submit_set(*specs)
+    site.run(30)
+    if has_election:
+        site.elect()
+    site.run(600)
+    assert site.start_of(parts) == began_s + 100
+    assert site.state.jobs[borrower].totals.evictions == 1
+
+
+def test_it_evicts_nobody_while_its_other_part_cannot_start():
+    site, borrower, specs = set_beside_a_borrower(1)
+    site.do(commands.SetQuota("default", 2))
+    parts = site.submit_set(*specs)
+    site.run(HOUR_S)
+    assert not site.start_of(parts) and site.state.jobs[borrower].attempt == 1
+    assert site.state.jobs[borrower].state == "running"
+
+
+def test_no_borrower_is_evicted_for_a_cpu_job_that_would_then_be_late_for_the_calendar():
+    site = with_a_reservation(1)
+    borrower = site.submit(replace(BORROWER, grace_s=600), Conduct(DAY_S, stubborn=True), "bob")
+    site.run(60)
+    start_s = site.now_s + 2 * HOUR_S + 300
+    site.do(commands.Reserve(NewReservation("fans", start_s, duration_s=DAY_S, maintenance=True)))
+    site.submit(replace(RESERVED, time_limit_s=2 * HOUR_S), FOR_LONG)
+    site.run(HOUR_S)
+    assert not site.state.jobs[borrower].totals.evictions
+
+
 def test_a_cpu_job_outside_a_reservation_evicts_nobody():
     site = SiteWithSets(Cluster.regular(1, 1).with_pools(POOLS[:1], ()))
     borrower = site.submit(BORROWER, FOR_LONG, "bob")

@@ -2,7 +2,6 @@
 
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
-from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 
 
@@ -17,21 +16,21 @@ def second_urgent_job(first_save_is_slow):
     site.submit(JobSpec(("firm",), 1), Conduct(DAY_S))
     first_victim, second_victim = training(3, first_save_is_slow), training(4, False)
     site.run(HOUR_S)
-    site.submit(JobSpec(("urgent",), 3, priority=10), Conduct(DAY_S))
+    first = site.submit(JobSpec(("urgent",), 3, priority=10), Conduct(DAY_S))
     site.run(5)
     assert site.state.jobs[first_victim].state == "stopping"
     second = site.submit(JobSpec(("urgent",), 4, priority=10), Conduct(DAY_S), "bob")
     site.run(200)
     assert site.state.jobs[second_victim].state == "queued"
-    return site.state.jobs[second].state
+    state = site.state.jobs[second].state
+    site.run(420)
+    assert site.state.jobs[first].state == site.state.jobs[second].state == "running"
+    return state
 
 
 def test_two_urgent_jobs_start_on_one_server_once_both_victims_have_saved():
     assert second_urgent_job(first_save_is_slow=False) == "running"
 
 
-@known_bug("the first takes the slots that were freed for the second")
 def test_the_second_does_not_wait_for_the_slow_save_of_the_firsts_victim():
-    state = second_urgent_job(first_save_is_slow=True)
-    with the_bug():
-        assert state == "running"
+    assert second_urgent_job(first_save_is_slow=True) == "running"

@@ -183,6 +183,7 @@ class LatestStarts:
             self._faulty_s = state.ledger.uptime_s
         for job in state.placed():
             is_excused = job.latest.placed_uptime_s < self._faulty_s + RECONNECTING_S
+            is_excused |= job.latest.placed_uptime_s < job.backoff.set_ready_s  # it was counted
             is_late = job.latest.launched_uptime_s > job.latest.placed_uptime_s
             assert is_excused or not is_late, "P14: a launch counts as late for no reason"
 

@@ -108,6 +108,10 @@ class CpuPlanner:
         for pool in self._pools.values():
             pool.queue.catch_up()
 
+    def evict_for(self, name: str) -> list[Stop] | None:
+        """For a tentative group that has its place. None if no borrower is left in its way."""
+        return self._pool_for(self._requests[name]).evict_for(name) if self.has(name) else None
+
     def news_of_loans(self) -> SiteView | None:
         """For the trainings' planner, if the servers that may not be lent have changed."""
         if not any(pool.loans.has_news for pool in self._pools.values()):

@@ -23,7 +23,7 @@ from hocket.model import fit
 from hocket.model.calendar import Reservation
 from hocket.model.cluster import Cluster
 from hocket.model.fleet import Fleet
-from hocket.model.job import Request
+from hocket.model.job import EVICTING_SLACK_S, Request
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import (
     JobView,
@@ -37,10 +37,10 @@ from hocket.model.planning import (
 )
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
-from hocket.model.server_set import ServerSet
+from hocket.model.server_set import NONE, ServerSet
 from hocket.model.usage import cores_of
 from hocket.planner.cpu.holder import Holder
-from hocket.planner.cpu.loans import Loans
+from hocket.planner.cpu.loans import Loans, Places, Recall, recall_of
 from hocket.planner.cpu.reach import islands_by_server
 from hocket.planner.cpu.room import BLOCK, Kind, Room, kind_of
 from hocket.planner.masks import all_of
@@ -239,13 +239,15 @@ class CpuPool:
             if (found := self._find(request, now_s)) and unheard:
                 self._keep_for_one_of(unheard, now_s)
                 found, unheard = self._find(request, now_s), []
-            if not found:
+            start = (
+                self._start_all(request, found, now_s) if found else self._on_loans(request, now_s)
+            )
+            if not start:
                 passed.add(self._likeness(request, now_s))
                 unheard.append(request)
-                stops += self._evict_for(request, now_s)
+                stops += self.evict_for(request.name) or ()
                 continue
-            first, *others = [self._start(it, found[it.name], now_s) for it in self._parts(request)]
-            starts.append(replace(first, others=tuple(others)))
+            starts.append(start)
             if len(starts) == STARTS_A_CALL:
                 break
         self.is_due |= self._may_fit_now and not self._failed
@@ -260,26 +262,50 @@ class CpuPool:
         if self._parts_turn_s <= now_s:
             self.is_due, self._parts_turn_s = True, math.inf
 
-    def _evict_for(self, request: Request, now_s: float) -> Iterator[Stop]:
-        if not (request.reserved and self.loans.borrowers) or request.is_tentative:
+    def evict_for(self, name: str) -> list[Stop] | None:
+        """None if no borrower is in its way."""
+        if (untold := self.loans.take_back(name)) is None:
+            return None
+        return [Stop(borrower.request.name, "reservation", name) for borrower in untold]
+
+    def _on_loans(self, request: Request, now_s: float) -> Start | None:
+        """Notes which borrowers must leave. Only a tentative group takes its place before that."""
+        if not (recall := self._recall_for(request, now_s)):
+            return None
+        found = {name: [self._own[it] for it in own] for name, own in recall.places.items()}
+        start = self._start_all(request, found, now_s) if request.is_tentative else None
+        self.loans.note(request.name, recall)
+        return start
+
+    def _recall_for(self, request: Request, now_s: float) -> Recall | None:
+        if not (request.reserved and self.loans.borrowers):
             self.loans.forget(request.name)
-            return
+            return None
         if len(self._servers) > BLOCK and 0 < now_s - self._evicted_s < REVIEW_S:
             self._evictions_are_put_off = True
-            return
+            return None
         self._evicted_s = now_s
+        self.loans.forget(request.name)
+
+        parts, closed = (request, *request.beside), dict[float, ServerSet]()
 
         def is_near(borrower: Holder) -> bool:
-            return any(self._own[it] not in request.closed for it in borrower.placement.servers)
+            """It has a server that will still be open to the job when its grace is over."""
+            servers = [self._own[it] for it in borrower.placement.servers]
+            if request.closed.issuperset(servers):
+                return False
+            gone_s = now_s + (not borrower.is_leaving) * (
+                borrower.request.grace_s + EVICTING_SLACK_S
+            )
+            if gone_s not in closed:
+                closed[gone_s] = NONE.union(*(self._calendar.closed_to(it, gone_s) for it in parts))
+            return not closed[gone_s].issuperset(servers)
 
-        def find() -> set[int]:
+        def find() -> Places:
             found = self._find(request, now_s) or {}
-            return {self._servers[own] for servers in found.values() for own in servers}
+            return {name: [self._servers[own] for own in its] for name, its in found.items()}
 
-        there = list(filter(is_near, self.loans.borrowers))
-        for borrower in self.loans.take_back(request.name, there, self._count, find):
-            borrower.is_leaving = True
-            yield Stop(borrower.request.name, "reservation", request.name)
+        return recall_of(list(filter(is_near, self.loans.borrowers)), self._count, find)
 
     def _parts(self, request: Request) -> list[Request]:
         for part in request.beside:
@@ -290,6 +316,10 @@ class CpuPool:
         parts = self._parts(request)
         barred = ([*self._never(it), self._kept_from(it, request.name, now_s)] for it in parts)
         return self._room.find_all(list(zip(parts, barred, strict=True)))
+
+    def _start_all(self, request: Request, found: dict[str, list[int]], now_s: float) -> Start:
+        first, *others = [self._start(it, found[it.name], now_s) for it in self._parts(request)]
+        return replace(first, others=tuple(others))
 
     def _start(self, request: Request, servers: list[int], now_s: float) -> Start:
         placement = Placement(tuple(self._servers[own] for own in servers), ())

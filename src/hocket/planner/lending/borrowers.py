@@ -20,6 +20,7 @@ _ROW = np.dtype(
         ("size", float),  # the servers' worth of accelerators that it holds
         ("servers", np.int64),
         ("first", np.int64),  # of those
+        ("grace_s", float),
         ("leave_s", float),  # that it is expected to take to leave
         ("load_s", float),  # and to load at its next start
         ("saved_s", float),  # it loses its work since then,
@@ -35,6 +36,7 @@ class Borrowers:
 
     def __init__(self, slots: Slots) -> None:
         self._slots = slots
+        self.changes = 0  # borrowers that have come or gone
         self.running: dict[str, Job] = {}
         self.lent = np.zeros(0, np.int64)  # by server, how many slots
         self.holder = np.zeros((0, slots.width), np.int64)  # by server and slot, a row
@@ -59,7 +61,7 @@ class Borrowers:
         self.running[request.name], self._row_of[request.name], self._job_in[row] = job, row, job
         size = request.accelerators / self._slots.width
         place = size, len(at.servers), at.servers[0]
-        self.rows[row] = *place, request.grace_s, 0.0, job.started_s, 1.0, False, 0
+        self.rows[row] = *place, request.grace_s, request.grace_s, 0.0, job.started_s, 1.0, False, 0
         self._costed_s = math.nan
         self._hold(job, row, +1)
 
@@ -71,7 +73,7 @@ class Borrowers:
 
     def _hold(self, job: Job, row: int, sign: int) -> None:
         """Views come one at a time, so the next borrower may be there before the last has gone."""
-        at = job.placement
+        at, self.changes = job.placement, self.changes + 1
         if len(at.servers) > FEW:
             where = np.ix_(at.servers, at.slots)
             self.holder[where] = (
@@ -100,6 +102,9 @@ class Borrowers:
         if not math.isnan(self._costed_s):
             self._costs_s[rows] = 0.0
         return max(job.request.grace_s for job in evicted)
+
+    def are_claimed_by(self, owner: str) -> bool:
+        return owner in self._claimed
 
     def unclaim(self, owner: str) -> None:
         """Its start may have been refused, so those that the log does not show leaving stay."""
@@ -146,6 +151,12 @@ class Borrowers:
             stays = ~rows["is_leaving"] & (rows["claims"] == 0)
             self._costs_s, self._costed_s = rows["size"] * lost_s * stays, now_s
         return self._costs_s
+
+    def lent_for_at_least(self, grace_s: float) -> Ints:
+        """By server, the slots of the borrowers that have such a grace."""
+        is_slow = self.rows["grace_s"] >= grace_s
+        is_slow[NOBODY] = False
+        return np.asarray(is_slow[self.holder].sum(axis=1))
 
     def vacant(self) -> Flags:
         """By server: nobody holds any of it."""

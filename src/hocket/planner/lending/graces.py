@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from hocket.model.job import Request
@@ -30,6 +31,10 @@ class Graces:
     @property
     def longest_s(self) -> float:
         return max(self._counts, default=0.0)
+
+    @property
+    def distinct_s(self) -> Iterable[float]:
+        return self._counts.keys()
 
     def gone_s(self, evicted_s: float) -> float:
         """When all will have left, if they are evicted then."""

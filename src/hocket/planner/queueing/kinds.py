@@ -1,8 +1,8 @@
 """What bars servers to jobs, worked out once for each kind of job.
 
-A job's *marks* follow from the calendar, the time and the servers' equipment. Jobs of one *kind*
-always have the same. So a change only puts kinds in doubt. Whoever reads a job gets its marks as
-they are now, and `take_changed` names the other jobs, a bounded number in each round.
+A job's *marks* follow from the calendar, the time, the servers' equipment and loans. Jobs of one
+*kind* always have the same. So a change only puts kinds in doubt. Whoever reads a job gets its
+marks as they are now, and `take_changed` names the other jobs, a bounded number in each round.
 """
 
 import heapq
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hocket.model import fit
 from hocket.model.job import Request
 from hocket.model.server_set import NONE, ServerSet
+from hocket.planner.lending.recall import Recall, Spared
 from hocket.planner.masks import all_of
 from hocket.planner.name_order import NameOrder
 from hocket.planner.queueing.calendar import Calendar
@@ -58,11 +59,13 @@ class Kinds:
     def __init__(self, calendar: Calendar, scene: fit.Scene | None = None) -> None:
         self._calendar, self._scene = calendar, scene
         self.name_order: NameOrder | None = None  # its owner sets this
+        self.recall: Recall | None = None  # likewise, if the jobs are owners that wait
         self._kinds: dict[object, _Kind] = {}
         self._kind_of: dict[str, _Kind] = {}
         self._all: dict[_Kind, None] = {}
         self._with_needs: dict[_Kind, None] = {}  # to which equipment matters
         self._sorting: dict[_Kind, None] = {}  # to which it matters which servers are usable
+        self._sparing: dict[_Kind, None] = {}  # likewise, which are lent
         self._doubted: dict[_Kind, None] = {}
         self._changed: dict[_Kind, None] = {}  # whose jobs have yet to be named
         self._naming: list[str] = []  # the rest of one such kind's, the last first
@@ -91,6 +94,7 @@ class Kinds:
             del self._kinds[kind.key]
             for each in self._all, self._with_needs, self._sorting, self._doubted, self._changed:
                 each.pop(kind, None)
+            self._sparing.pop(kind, None)
             kind.until_s = math.inf
 
     def marks(self, name: str) -> Marks:
@@ -107,6 +111,10 @@ class Kinds:
         """Servers have come or gone, or else `are_resized`."""
         self._doubted.update(self._sorting)
         self._doubted.update(self._with_needs if are_resized else {})
+
+    def follow_loans(self) -> None:
+        are_some, are_all = self.recall.catch_up() if self.recall else (False, False)
+        self._doubted.update(self._all if are_all else self._sparing if are_some else {})
 
     def take_changed(self) -> list[str]:
         """Some of the jobs whose marks have changed since they were added or last named."""
@@ -133,7 +141,8 @@ class Kinds:
     def _key(self, job: Request) -> object:
         needs = job.cores, job.memory_gib, job.needs_runtime
         shape = job.sorted_ranks and (job.accelerators, job.fewest, job.segment, job.exclude)
-        return self._calendar.kind_of(job), self._scene and needs, shape
+        loans = self.recall and self.recall.kind_of(job)
+        return self._calendar.kind_of(job), self._scene and needs, shape, loans
 
     def _new_kind(self, key: object, request: Request) -> _Kind:
         kind = self._kinds[key] = _Kind(key, request)
@@ -148,12 +157,19 @@ class Kinds:
     def _review(self, kind: _Kind) -> None:
         calendar, job = self._calendar, kind.example
         self._doubted.pop(kind, None)
-        closed = calendar.closed_to(job, calendar.now_s)
-        if (marks := Marks(closed, calendar.is_reserved(job), self._unfit(kind))) != kind.marks:
+        turn_s = calendar.next_turn_s(job)
+        spared = self.recall.spared_by(job, turn_s) if self.recall else Spared()
+        if spared.is_fickle:
+            self._sparing[kind] = None
+        else:
+            self._sparing.pop(kind, None)
+        closed = calendar.closed_to(job, calendar.now_s) | spared.closed
+        marks = Marks(closed, calendar.is_reserved(job), self._unfit(kind) | spared.unfit)
+        if marks != kind.marks:
             kind.marks = marks
             if kind.jobs:
                 self._changed[kind] = None
-        if (until_s := calendar.next_turn_s(job)) != kind.until_s:
+        if (until_s := min(turn_s, spared.until_s)) != kind.until_s:
             kind.until_s = until_s
             self._look_again(kind)
 

@@ -18,6 +18,9 @@ for ever. So a set that has long rested *gathers* it: each group keeps its place
 part of the quota. Only one set of a tenant does so at a time, and it rests again if another job is
 ahead of it for the quota. So nothing waits for a part that is kept for something that waits for it.
 
+A reservation's CPU parts may have a place that borrowers are on. Those are evicted once all groups
+have places, which the set keeps until they have gone.
+
 Noted places are not in the log. A new planner begins where the log has the set's standing.
 """
 
@@ -50,6 +53,7 @@ ANSWER_S = 5.0  # a busy planner has so long to place the next group
 REST_S = 30.0
 WATCHED = 64  # resting sets, which are tried as soon as enough of their quota is free
 PASSED_S = 3600.0  # before a set gathers its quota, which leaves servers idle
+EVICTING_S = 700.0  # beyond any borrower's grace; then the set looks for other places
 LONGEST_KEPT_S = 6 * 3600.0  # since the group that is waited for may never fit
 
 
@@ -83,6 +87,7 @@ class WithSets(WithCpuJobs):
         self._sets: dict[str, _Set] = {}  # by number
         self._set_of: dict[str, str] = {}  # by waiting part
         self._with_places: dict[_Set, None] = {}
+        self._evicting: dict[_Set, float] = {}  # those that have all their places, until when
         self._resting: dict[_Set, float] = {}  # until when
         self._over_quota: dict[_Set, None] = {}  # of those, the ones that running jobs keep out
         self._unjudged: dict[_Set, None] = {}  # queued since the last round, whatever the quota
@@ -115,6 +120,8 @@ class WithSets(WithCpuJobs):
             return decisions
         is_at_rest = not super().busy
         decisions = [own for each in decisions for own in self._for_the_log(each, now_s)]
+        for waiting in list(self._evicting):
+            decisions += self._start_or_evict(waiting, now_s)
         for waiting in list(self._with_places):
             if waiting.asked_s + ANSWER_S <= now_s or (is_at_rest and not self._is_asking):
                 decisions += self._give_back(waiting, now_s)
@@ -214,6 +221,7 @@ class WithSets(WithCpuJobs):
         waiting.places, waiting.queued = {}, None
         for each in self._with_places, self._resting, self._over_quota, self._unjudged:
             each.pop(waiting, None)
+        self._evicting.pop(waiting, None)
         self._stop_gathering(waiting)
 
     def _withdraw(self, group: Group) -> None:
@@ -235,7 +243,7 @@ class WithSets(WithCpuJobs):
         elif not isinstance(decision, Replan):
             yield decision
 
-    def _note_place(self, waiting: _Set, start: Start, now_s: float) -> Iterator[Start]:
+    def _note_place(self, waiting: _Set, start: Start, now_s: float) -> Iterator[Decision]:
         assert waiting.queued is not None
         groups, places = waiting.groups, waiting.places
         places[waiting.queued] = start
@@ -243,10 +251,22 @@ class WithSets(WithCpuJobs):
             self._with_places[waiting], waiting.asked_s, self._is_asking = None, now_s, True
             self._enqueue(waiting, lacking[0])
             return
+        self._with_places.pop(waiting, None)
+        waiting.queued, self._evicting[waiting] = None, now_s + EVICTING_S
+        yield from self._start_or_evict(waiting, now_s)
+
+    def _start_or_evict(self, waiting: _Set, now_s: float) -> Iterator[Decision]:
+        groups, places = waiting.groups, waiting.places
+        if now_s > self._evicting[waiting]:
+            yield from self._rest(waiting)
+            return
+        evictions = [self._cpu.evict_for(group.name) for group in groups]
+        if any(stops is not None for stops in evictions):
+            yield from (stop for stops in evictions for stop in stops or ())
+            return
+        del self._evicting[waiting]
         first, *others = (it for n, group in enumerate(groups) for it in group.starts(places[n]))
         self._unplanned.update(name for group in groups for name in group.unplanned)
-        self._with_places.pop(waiting, None)
-        waiting.queued = None
         yield replace(first, others=tuple(others))
 
     def _give_back(self, waiting: _Set, now_s: float) -> Iterator[Decision]:

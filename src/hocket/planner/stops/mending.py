@@ -178,6 +178,8 @@ class Mender:
         now_s = entry.stops_tried_s = self._window.now_s
         left_s = self._rooms.kept[entry.request.name].until_s - now_s
         self._window.effort += LEAST_EFFORT + self._mover.search_effort
+        if not self._mover.may_stop_for(entry.request):
+            return []
         yielding = self._mover.yielding(entry.request, now_s)
         in_time = [each for each in yielding if self._save_s([each]) < left_s]
         if (

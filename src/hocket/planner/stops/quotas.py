@@ -113,7 +113,7 @@ class QuotaStops:
     ) -> list[Job]:
         """Returns those of its tenant's jobs that are stopped."""
         slots, mover, now_s = self._slots, self._mover, self._window.now_s
-        if request.is_tentative or not (going := mover.stoppable.enough(lower, missing)):
+        if not (mover.may_stop_for(request) and (going := mover.stoppable.enough(lower, missing))):
             return []
         if request.name not in self._rooms and not self._keep_slots_beside_others(request):
             entry = Entry(request, slots.servers_for(request.accelerators))

@@ -36,6 +36,7 @@ class Leaving(NamedTuple):
     since_s: float
     saving: bool  # a checkpoint, to run again
     unusable: frozenset[int] = frozenset()  # of its servers, as this planner stopped it
+    may_decline: bool = True
 
     @property
     def killed_s(self) -> float:
@@ -102,6 +103,20 @@ class Rooms:
         """For jobs that are smaller than a server."""
         return sum(self._parts.get(server, {}).values())
 
+    def sharing_with(self, name: str) -> list[str]:
+        """The other small jobs that have rooms on the same server."""
+        parts = self._parts.get(self._rooms[name].servers[0], {}) if name in self._rooms else {}
+        return [other for other in parts if other != name] if name in parts else []
+
+    def emptied_s(self, name: str) -> float:
+        """When all that are leaving a room's servers are sure to be gone."""
+        own = self._leaving_from(self._rooms[name])
+        return max((math.inf if it.may_decline else it.killed_s for it in own), default=-math.inf)
+
+    def _leaving_from(self, room: _Room) -> list[Leaving]:
+        own = set(room.servers)
+        return [it for it in self.leaving.values() if not own.isdisjoint(it.job.placement.servers)]
+
     def follow(self, view: JobView, job: Job | None) -> bool:
         """Takes the log's word for a job's stop and its room. Returns whether that is news."""
         return self._follow_stop(view, job) | self._follow_room(view)
@@ -112,8 +127,9 @@ class Rooms:
         if not (job and placed) or placed.stopping_s is None:
             return self.leaving.pop(view.job, None) is not None
         unusable = known.unusable if known else frozenset()
-        self.leaving[view.job] = Leaving(job, placed.stopping_s, placed.saving, unusable)
-        return not known or known.saving != placed.saving
+        new = Leaving(job, placed.stopping_s, placed.saving, unusable, placed.may_decline)
+        self.leaving[view.job] = new
+        return not known or (known.saving, known.may_decline) != (new.saving, new.may_decline)
 
     def _follow_room(self, view: JobView, ceded: frozenset[int] = frozenset()) -> bool:
         name, kept, known = view.job, None, self.kept.get(view.job)
@@ -363,8 +379,7 @@ class Rooms:
 
     def _span_s(self, room: _Room, now_s: float) -> tuple[float, float]:
         """Its stops date a room, so that a new planner does not wait for it all over again."""
-        servers = set(room.servers)
-        own = [e for e in self.leaving.values() if not servers.isdisjoint(e.job.placement.servers)]
+        own = self._leaving_from(room)
         since_s = max((each.since_s for each in own), default=now_s)
         return since_s, max((each.killed_s for each in own), default=now_s)
 

@@ -242,11 +242,15 @@ class Pools:
         return {name: held[name] + granted[name] + max(0, left[name]) for name in self._quotas}
 
     def _counted_in(self, pool: _Pool, by_pool: list[list[Request]]) -> Iterator[Request]:
-        """Of a tenant's claims in order: the pool's own, each other's first, and those owed."""
+        """Of a tenant's claims in order: the pool's own, each other's first, and those owed.
+
+        A job is also owed what others gave up for it, or they would take it back.
+        """
         firsts = {own[0].name for own in by_pool if own}
         for request in heapq.merge(*by_pool, key=self._place):
             name = request.name
-            if self._pool_of[name] is pool or name in firsts or min(self._owed_s(name)) < math.inf:
+            is_owed = min(self._owed_s(name)) < math.inf or pool.planner.brake.has_preempted(name)
+            if self._pool_of[name] is pool or name in firsts or is_owed:
                 yield request
 
     def _place(self, request: Request) -> tuple[int, tuple[float, float], float, int]:

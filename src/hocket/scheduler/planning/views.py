@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from hocket.model.calendar import Reservation
 from hocket.model.job import Request
 from hocket.model.planning import Ended, JobView, Keeping, Placed, ServerView, SiteView, Together
+from hocket.scheduler.core.attempts.loans import spares_until_s
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.leaving import is_sure_to_save
 from hocket.scheduler.core.state.ledger import Ledger
@@ -19,7 +20,8 @@ def job_view(name: str, job: Job | None, ledger: Ledger) -> JobView:
         request = _request(job, ledger).at_size(job.accelerators)
         return JobView(name, request, _placed(job), room=job.room)
     if claim := job.claim:
-        placed = Placed(claim.placement, claim.ready_s, claim.plan, claim.profile)
+        ready_s = max(claim.ready_s, job.backoff.set_ready_s)
+        placed = Placed(claim.placement, ready_s, claim.plan, claim.profile)
         return JobView(name, _request(job, ledger).at_size(claim.accelerators), placed)
     keeping = Keeping(job.accelerators, job.keeps_until_s) if job.keeps_until_s else None
     in_backoff = bool(job.backoff.until_s)
@@ -47,6 +49,8 @@ def _request(job: Job, ledger: Ledger) -> Request:
     mesh = job.mesh(ledger.cluster) if spec.mesh or spec.accelerators > 1 else ()
     if stoppable != request.stoppable or mesh or expected_s:
         request = replace(request, stoppable=stoppable, mesh=mesh, expected_s=expected_s)
+    if job.backoff.crashes and job.state == "queued":
+        request = replace(request, spares_until_s=spares_until_s(job))
     if not spec.min_accelerators:
         return request
     if len(sizes := job.sizes(ledger.cluster)) == 1:
@@ -58,6 +62,11 @@ def _request(job: Job, ledger: Ledger) -> Request:
 def _placed(job: Job) -> Placed:
     attempt = job.latest
     placed = Placed(job.placement, attempt.launched_uptime_s, job.plan, job.profile)
+    ready_s = max(attempt.placed_uptime_s, job.backoff.set_ready_s)
+    if placed.started_s > ready_s:
+        placed = replace(placed, launch_s=placed.started_s - ready_s)
+    elif attempt.placed_uptime_s < ready_s and not attempt.all_started:
+        placed = replace(placed, started_s=ready_s)
     if attempt.saved_run_s:
         placed = replace(placed, saved_s=placed.started_s + attempt.saved_run_s)
     if attempt.partly_released or (attempt.rows.gone and not job.placement.slots):
@@ -66,7 +75,7 @@ def _placed(job: Job) -> Placed:
         saving = job.stop_cause == "checkpoint"
         return replace(placed, stopping_s=attempt.stopped_uptime_s, saving=saving)
     if attempt.proposal:
-        return replace(placed, stopping_s=attempt.proposal.uptime_s, saving=True)
+        return replace(placed, stopping_s=attempt.proposal.uptime_s, saving=True, may_decline=True)
     return placed
 
 
@@ -89,10 +98,11 @@ def end_of(job: Job, now_s: float) -> Ended | None:
 
 def server_view(server: Server) -> ServerView:
     """It names no server, so that equal views can be merged."""
+    hooks_s = server.machine.hooks_s
     if server.state != "silent":
-        return ServerView((), server.usable, None, *server.equipment, False)
+        return ServerView((), server.usable, None, *server.equipment, False, hooks_s)
     silent_s = server.silent_since_s if replace(server, replica=0).usable else None
-    return ServerView((), False, silent_s, *server.equipment, True)
+    return ServerView((), False, silent_s, *server.equipment, True, hooks_s)
 
 
 def quotas(state: State) -> dict[str, int]:

@@ -12,15 +12,16 @@ then waits like any other job, and the planner places it anew.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.model.job import EVICTING_SLACK_S
 from hocket.model.plan import Placement
 from hocket.model.planning import Start
 from hocket.scheduler.core.attempts import backoff, tasks, vacating
-from hocket.scheduler.core.state import chores, elements
+from hocket.scheduler.core.state import chores, elements, places
 from hocket.scheduler.core.state.job import Claim, Job
 from hocket.scheduler.core.state.leaving import Cause
 from hocket.scheduler.core.state.state import State
@@ -115,7 +116,39 @@ def _gone_s(state: State, leaving: list[Job]) -> float:
     return gone_s
 
 
-def pausing(state: State, own: list[Job]) -> Job | None:
+def puts_off(state: State, own: list[Job], starts: Sequence[Start]) -> bool:
+    """Sends jobs that start together back, if they may not evict those in their way, or in vain.
+
+    A planner avoids such starts, but for one part of a set it does not know of the others.
+    """
+    if not (crashing := _pausing(state, own)) and not state.ledger.calendar:
+        return False
+    there = [job for each in starts for job in in_the_way(state, each.placement)]
+    now_s = state.ledger.uptime_s
+    if crashing and there:
+        until_s, told = spares_until_s(crashing), "keeps crashing, so it evicts no borrower for"
+        _put_off(state, state.jobs[crashing.id], until_s, told, words.duration(until_s - now_s))
+        return True
+    if all(job.state == "stopping" for job in there):
+        return False
+    wait_s = _gone_s(state, there) - now_s + EVICTING_SLACK_S
+    for start in starts:
+        job = state.jobs[start.job]
+        if places.objection(state, job, start.placement, "calendar", after_s=wait_s):
+            told = "evicts no borrower, since the calendar would not let it start after"
+            _put_off(state, job, now_s + LOOK_AGAIN_S, told, words.duration(wait_s))
+            return True
+    return False
+
+
+def note_the_sets_wait(state: State, own: list[Job]) -> None:
+    """No part begins, and so no time limit does, while another one waits for borrowers."""
+    if ready_s := max((job.claim.ready_s for job in own if job.claim), default=0.0):
+        for job in own:
+            state.put_job(job.with_backoff(set_ready_s=ready_s))
+
+
+def _pausing(state: State, own: list[Job]) -> Job | None:
     """Of jobs that start together, one for which none may evict yet. A promise is for them all."""
     job = max(own, key=spares_until_s)
     is_over = any(map(_is_promised, own)) or spares_until_s(job) <= state.ledger.uptime_s
@@ -134,13 +167,11 @@ def spares_until_s(job: Job) -> float:
     return job.latest.stopped_uptime_s + min(pause_s, LONGEST_PAUSE_S)
 
 
-def put_off(state: State, job: Job, until_s: float) -> None:
+def _put_off(state: State, job: Job, until_s: float, told: str, duration: str) -> None:
     """Sends a job that may not evict yet back into its backoff, from which it looks again."""
-    now_s, told = state.ledger.uptime_s, "keeps crashing, so it evicts no borrower for"
     is_news = not (job.history and job.history[-1].what.startswith(told))
-    job = job.with_backoff(until_s=min(until_s, now_s + LOOK_AGAIN_S))
-    event = f"{told} {words.duration(until_s - now_s)}" if is_news else None
-    state.put_job(replace(job, standing=None), event)
+    job = job.with_backoff(until_s=min(until_s, state.ledger.uptime_s + LOOK_AGAIN_S))
+    state.put_job(replace(job, standing=None), f"{told} {duration}" if is_news else None)
 
 
 def claim(state: State, job: Job, start: Start, untimed: bool, where: str) -> bool:

@@ -213,14 +213,14 @@ def _start_all(state: State, own: list[Job], starts: Sequence[Start], untimed: b
     """`own` are as before this decision, whose own latest start must not end their pause."""
     if not all(_may_start(state, state.jobs[each.job], each) for each in starts):
         return
-    crashing = loans.pausing(state, own)
-    if crashing and any(loans.in_the_way(state, each.placement) for each in starts):
-        loans.put_off(state, state.jobs[crashing.id], loans.spares_until_s(crashing))
+    if loans.puts_off(state, own, starts):
         return
     for place, start in enumerate(sorted(starts, key=lambda each: bool(each.placement.slots))):
         if place and not _may_start(state, state.jobs[start.job], start):  # beside those before
             return
         _start(state, state.jobs[start.job], start, untimed)
+    if len(own) > 1:
+        loans.note_the_sets_wait(state, [state.jobs[each.id] for each in own])
 
 
 def _may_start(state: State, job: Job, start: Start) -> bool:

@@ -68,6 +68,7 @@ class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
     claim: Claim | None = None  # read it as `Job.claim`
     starts_with: int = 0  # read it as `Job.starts_with`
     set_end: Literal["succeed", "fail"] | None = None  # read it as `Job.set_end`
+    set_ready_s: float = 0.0  # when the borrowers in the way of any part of its set will be gone
     awaits_a_part: bool = False  # one that will not start with it has yet to finish
     cancelled_with_its_set: bool = False  # and not alone, as a part that never exits is
 

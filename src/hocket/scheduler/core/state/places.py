@@ -28,14 +28,16 @@ def _request(state: State, job: Job) -> Request:
     return replace(job.request, stoppable=leaving.is_sure_to_save(state.ledger, job))
 
 
-def objection(state: State, job: Job, placement: Placement, *bases: fit.Basis) -> str | None:
-    """Why a job may not start there now."""
+def objection(
+    state: State, job: Job, placement: Placement, *bases: fit.Basis, after_s: float = 0.0
+) -> str | None:
+    """Why a job may not start there now, or after a while."""
     cluster, spec = state.ledger.cluster, job.spec
     for number in placement.servers:
         if not pools.has(cluster, spec, number):
             return f"server {number} is not of its pool"
     size = len(placement.servers) * len(placement.slots)
-    for bar in bars(state, job, *bases, accelerators=size):
+    for bar in bars(state, job, *bases, accelerators=size, after_s=after_s):
         if barred := bar.servers.intersection(placement.servers):
             return f"it may not have {state.server_name(min(barred))} ({bar.reason()})"
     return None

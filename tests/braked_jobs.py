@@ -1,0 +1,20 @@
+"""Notices the brake on preemption in this process, which would else hide the loops that it slows."""
+
+import logging
+
+_SEEN: list[str] = []
+
+
+def _note(record):
+    _SEEN.append(record.getMessage())
+    return True
+
+
+def take():
+    seen, _SEEN[:] = _SEEN[:], []
+    return seen
+
+
+_LOG = logging.getLogger("hocket.planner.stops.brake")
+_LOG.setLevel(logging.WARNING)
+_LOG.addFilter(_note)
