@@ -1,4 +1,4 @@
-"""Notices the brake on preemption in this process, which would else hide the loops that it slows."""
+"""Notices the brake on preemption in this process, since it would hide the loops that it slows."""
 
 import logging
 

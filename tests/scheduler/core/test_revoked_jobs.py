@@ -143,3 +143,13 @@ def test_a_script_does_not_begin_though_its_other_servers_have(site):
     site.report(0, job, Exit("unstarted"))
     site.report(1, job, OK)
     assert_held(site, job)
+
+
+def test_the_servers_of_its_running_elements_hear_that_an_array_is_approved(site):
+    array = submit(site, array="0-1%1", restarts=1)
+    site.place(f"{array}_0", 0)
+    site.report(0, f"{array}_0")
+    site.do(REVOKE)
+    before = desired(site.state, 0).launches
+    site.do(commands.Release(array, "admin"))
+    assert desired(site.state, 0).launches != before and 0 in site.state.changes.servers

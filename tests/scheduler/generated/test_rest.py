@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hocket.planner.sets import groups
 from hocket.planner.sets.planner import WithSets
+from hocket.planner.stops import brake
 from tests.scheduler.generated.at_rest import check_rest
 
 
@@ -18,6 +19,7 @@ def test_the_log_of_a_frozen_world_comes_to_rest(first):
 
 
 def test_a_set_that_preempts_in_vain_is_caught(monkeypatch):
+    monkeypatch.setattr(brake, "FREE_ROUNDS", 1000)
     monkeypatch.setattr(groups, "replace", lambda it, is_tentative=False, **new: replace(it, **new))
     monkeypatch.setattr(WithSets, "_is_over_quota", lambda planner, waiting: False)
     with pytest.raises(AssertionError, match="does not come to rest"):

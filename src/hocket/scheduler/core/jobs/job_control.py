@@ -123,5 +123,7 @@ def end_holds(state: State, job: Job, command: commands.Release) -> None:
         rights.review(state, [job.user])
     if "revocation" in job.holds and not command.by_user:
         job = credentials.approved(state, job)
+        for element in elements.made(state, job, PLACED) if job.array else ():
+            state.changes.servers.update(element.placement.servers)  # they keep its submission
     job = replace(job, holds=left, queued_uptime_s=state.ledger.uptime_s)
     holds.reconsider(state, job, f"was released by {command.by}")
