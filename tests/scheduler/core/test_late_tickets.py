@@ -311,7 +311,7 @@ def test_a_follower_of_such_a_number_gets_a_final_answer_and_can_be_sent_again(s
     job, backup = begin(site, ONE, "absent", 0)
     site.restore(backup, away=[0, 1])
     follower = commands.Submit("alice", "follower", replace(ONE, dependency=f"afterok:{job}"))
-    assert site.refusal(follower) == "conflict"
+    assert site.refusal(follower) == "not_found"
     site.hear(0)
     assert site.refusal(follower) is None
 

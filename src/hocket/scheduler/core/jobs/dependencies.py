@@ -95,7 +95,7 @@ def check(state: State, spec: JobSpec, user: str | None, recalled: Recalled) -> 
     for one in of(spec):
         if one.job not in recalled.ended and state.may_come_back(one.job):
             why = f"a restore has forgotten job {one.job}, which may be on {state.unheard_server()}"
-            raise Refused("conflict", f"{why}; submit this again once that job is back")
+            raise Refused("not_found", f"{why}; submit this again once that job is back")
         if user not in (None, (recalled.ended.get(one.job) or elements.shown(state, one.job)).user):
             raise Refused("forbidden", f"job {one.job} is another user's")
 
