@@ -10,6 +10,7 @@
 
 - An agent says how long its health check, epilog and prolog may take together (`Machine.hooks_s`). Each limit counts from the placement plus the pool's longest, and a promise leaves as much for the first job, as it does for an eviction. A launch that is dated later uses that time up, so the end that was counted on does not move.
 - A set that starts notes in each part when its last borrower will be gone (`Backoff.set_ready_s`). Until it has begun, its limits count from then. The referee excuses a late launch only for such a part.
+- A set that waits in several queues was shown the latest start of the one that it was in, and missed it if another pool was busy. It is now shown none. To promise it one, every queue would have to hold servers for the latest of their times, which idles them.
 
 **Not chosen.** Telling the planner of each launch would have been exact, and have doubled its news.
 

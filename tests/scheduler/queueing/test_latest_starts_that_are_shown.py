@@ -13,6 +13,7 @@ from hocket.model.resources import Machine
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct
 from tests.scheduler.queueing.test_sets import SiteWithSets
 
@@ -32,9 +33,9 @@ class SlowSite(SiteWithSets):
         for _ in range(round(seconds / STEP_S)):
             self._to_report |= set(range(len(self.state.servers)))
             self.settle()
-            for name, waiting in self.state.by_state["queued"].items():
+            for name in self.state.by_state["queued"]:
                 latest_s = getattr(self.planner.explain(name), "latest_start_s", None)
-                if latest_s is not None and not waiting.spec.part:
+                if latest_s is not None:
                     self.shown_s[name].append(latest_s)
             self.now_s += STEP_S
 
@@ -97,6 +98,40 @@ def test_it_counts_a_part_that_waits_for_a_borrower_in_another_pool():
     site.submit(job(1, "a", 100), Conduct(0))
     site.go_on(1200)
     assert_all_held(site)
+
+
+def set_behind_a_job_in_each_pool():
+    site = site_of(0.0, 0.0)
+    site.submit(job(3, "a", 100), Conduct(0))
+    site.submit(job(3, "b", 600), Conduct(0))
+    site.go_on(STEP_S)
+    parts = site.submit_set(job(3, "a", None), job(3, "b", None), run_s=99)
+    site.go_on(700)
+    assert site.start_of(parts)
+    return site, parts[0]
+
+
+def test_a_set_is_not_shown_the_promise_of_only_one_of_its_queues():
+    site, first = set_behind_a_job_in_each_pool()
+    assert all(site.started_s[first] <= latest_s for latest_s in site.shown_s[first])
+
+
+@known_bug("it waits in one queue at a time")
+def test_a_set_that_spans_pools_has_a_latest_start():
+    site, first = set_behind_a_job_in_each_pool()
+    with the_bug():
+        assert site.shown_s[first]
+
+
+@known_bug("the hooks run only once the borrower has gone")
+def test_hooks_do_not_make_an_owner_late():
+    site = site_of(200.0, 0.0)
+    site.submit(replace(job(3, "a", None), borrow=True, grace_s=10), Conduct(0), "bob")
+    site.go_on(300)
+    came_s, owner = site.now_s, site.submit(job(1, "a", 100), Conduct(0))
+    site.go_on(300)
+    with the_bug():
+        assert site.started_s[owner] <= came_s + 10 + 10
 
 
 @pytest.mark.parametrize("seed", range(4))

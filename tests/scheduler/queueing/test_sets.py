@@ -80,7 +80,7 @@ def test_a_set_is_first_and_keeps_its_latest_start_among_small_jobs(is_deposed):
     site.settle()
     parts = site.submit_set(job(16), job(8), job(8), job(0, "cpu"))
     site.settle()
-    latest_s = site.planner.explain(parts[1]).latest_start_s
+    latest_s = site.state.jobs[parts[0]].standing.latest_start_s  # it is not shown
     assert latest_s <= site.now_s + 2401 + 600
     while not site.start_of(parts) and site.now_s <= latest_s:
         site.run_for(job(8), 500)

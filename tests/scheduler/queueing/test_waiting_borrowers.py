@@ -7,6 +7,7 @@ from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 
 OWNER = JobSpec(("train",), 8, time_limit_s=HOUR_S, grace_s=0)
@@ -74,3 +75,17 @@ def test_a_borrower_that_only_waits_moves_no_latest_start_and_stops_no_backfill(
     short = site.submit(replace(OWNER, time_limit_s=3300), LONG)
     site.run(60)
     assert site.first() == (first, latest_s) and short in site.started_s
+
+
+@known_bug("servers would stand idle for it, or smaller borrowers lose their work")
+def test_a_large_borrower_starts_though_smaller_ones_keep_coming():
+    site, small = Site(Cluster.regular(1, 2)), JobSpec(("sweep",), 8, borrow=True)
+    site.submit(small, Conduct(HOUR_S / 2), "bob")
+    site.submit(small, Conduct(HOUR_S), "bob")
+    site.run(60)
+    large = site.submit(JobSpec(("sweep",), 16, borrow=True), Conduct(HOUR_S))
+    for _ in range(48):
+        site.submit(small, Conduct(HOUR_S), "bob")
+        site.run(HOUR_S / 2)
+    with the_bug():
+        assert large in site.started_s

@@ -142,6 +142,8 @@ class WithSets(WithCpuJobs):
         group = waiting.groups[waiting.queued]
         if not isinstance(why := super().explain(group.name), Waiting):
             return None
+        if group.request.is_tentative:  # one queue's promise does not start the set
+            why = replace(why, first=False, latest_start_s=None)
         names = tuple(part.name for part in group.parts)
         return replace(why, parts=names, accelerators=group.request.accelerators)
 
