@@ -272,3 +272,21 @@ def test_a_limit_that_was_shortened_just_before_the_start_is_the_one_that_counts
     site.settle()
     first = submit(site, 1, HOUR_S)
     assert site.first() == (first, site.now_s + HOUR_S)
+
+
+@pytest.mark.parametrize("logged", [0, 1, 2])
+def test_a_leader_that_dies_within_a_round_spends_the_maximum_delay_once(logged) -> None:
+    """The round promises a latest start, and backfills a job that only this promise allows."""
+    site = Site(replace(Cluster.regular(1, 2), max_delay_s=12 * HOUR_S))
+    submit(site, 1, HOUR_S)
+    latest_s = site.now_s + 13 * HOUR_S
+    wide = site.submit(JobSpec(("train",), 16, time_limit_s=DAY_S), Conduct(DAY_S))
+    small = site.submit(JobSpec(("train",), 8, time_limit_s=10 * HOUR_S), Conduct(DAY_S))
+    site._tell_planner()
+    decisions = site.planner.decide(site.now_s)
+    assert {it.job for it in decisions} == {wide, small}
+    for decision in decisions[:logged]:
+        site.do(commands.Decided(site.state.ledger.generation, decision))
+    site.elect()
+    site.settle()
+    assert site.first() == (wide, pytest.approx(latest_s, abs=1))
