@@ -12,6 +12,7 @@ import pytest
 from hocket.agent.shim import worlds
 from hocket.agent.shim.work import program_source, work_digest
 from hocket.agent.shim.worlds import Worlds, cannot_meet
+from tests.known_bugs import known_bug, the_bug
 from tests.waiting import eventually
 
 # It waits in its rendezvous until it reads a worker's variables. Its input's end ends them both.
@@ -232,6 +233,17 @@ def test_a_rendezvous_that_nobody_can_join_is_warned_of(job, monkeypatch, other)
     if other != "runs nothing":
         job.run(0, rank=0 if other == "trains alone" else None)
     assert "--nnodes=2" in job.warning()
+
+
+@known_bug("only a warning is given, as to one that another job may yet join")
+def test_one_that_meets_at_localhost_on_each_server_fails(job, monkeypatch):
+    monkeypatch.setattr(worlds, "RENDEZVOUS_S", 0.0)
+    monkeypatch.setattr(worlds, "ASK_WORLDS_S", 0.0)
+    for server in 0, 1:
+        job.run(server, "--nnodes=2", "--rdzv-backend=c10d", "--rdzv-endpoint=localhost:29400")
+    assert "not localhost" in job.warning()
+    with the_bug():
+        assert any(shim.fault for shim in job.shims)
 
 
 def test_until_another_job_has_joined_it(job, monkeypatch):
