@@ -8,6 +8,7 @@ import pytest
 
 from hocket.cli import doctor
 from hocket.cli.main import run
+from hocket.model.api import ServerView
 from hocket.scheduler import service
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
@@ -44,6 +45,20 @@ def test_it_names_a_server_that_holds_everything_up_since_a_restore(
         monkeypatch.setattr(State, "unheard_server", lambda _: "server 7, which the backup lacks")
         problems = [it.what for it in doctor._cluster(served.site) if it.level != "ok"]
     assert any("server 7" in each for each in problems)
+
+
+def test_it_says_what_to_do_about_servers_that_have_not_reported_since_a_restore() -> None:
+    def server(number, state, unreported):
+        return ServerView(
+            number, f"gpu{number}", 0, state, "", 0, [], 0, None, unreported=unreported
+        )
+
+    servers = [server(0, "silent", True), server(1, "fenced", True), server(2, "fenced", False)]
+    (waiting,) = doctor._silent(servers)
+    assert "in turns" in waiting.what and "switch them off" not in waiting.what
+    (fenced,) = doctor._fenced_witnesses(mock.Mock(jobs={"held": 1}), servers)
+    assert fenced.level == "problem" and "`hocket server remove`" in fenced.what
+    assert "gpu1" in fenced.what and "gpu2" not in fenced.what
 
 
 def test_a_leader_that_lacks_the_others_power_command_is_named(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@ from unittest.mock import MagicMock
 import pytest
 
 from hocket.cli import site as commands
+from hocket.client.errors import Refused, Unavailable
 from hocket.scheduler.core.state.sealing import Keys
 from hocket.site.create import export_site
 from hocket.site.identity import Identity
@@ -46,3 +47,18 @@ def test_a_renewal_overwrites_no_key_that_only_the_replicas_have(tmp_path, monke
     shutil.copytree(renewed, replica.credentials_folder, dirs_exist_ok=True)
     assert replica.read_keys()[0] == before[0] and set(replica.read_keys()) >= set(before)
     assert (renewed / "tokens.key").exists() != is_present
+
+
+@pytest.mark.parametrize(
+    "error", [Refused("unauthenticated", "revoked"), Unavailable("unavailable", "no quorum")]
+)
+def test_a_renewal_that_is_turned_away_overwrites_no_key(tmp_path, monkeypatch, capsys, error):
+    """But with no quorum, a new replica must still get all that it needs."""
+    site, client = make_site(tmp_path / "site"), MagicMock()
+    client.for_site.side_effect = error
+    monkeypatch.setattr(commands, "Client", client)
+    monkeypatch.setattr(commands, "_is_listening", lambda _: True)
+    commands.issue("replica", ["0"], tmp_path / "out", site=site.folder)
+    (key,) = (tmp_path / "out/replica-0/credentials").glob("*.key")
+    assert (key.name == "tokens.key") == isinstance(error, Unavailable)
+    assert str(error) in capsys.readouterr().err

@@ -315,6 +315,8 @@ def _cluster(site: Site) -> Iterator[Finding]:
             f"after the restore, any release waits for {view.unheard_server}",
         )
     yield from _servers(view.servers)
+    yield from _silent(servers)
+    yield from _fenced_witnesses(view, servers)
     yield from _credentials_in_use(servers)
     yield from _pools(site, view.pools, servers)
     bad = {name: ms for name, ms in view.clock_errors_ms.items() if abs(ms) > MOST_CLOCK_ERROR_MS}
@@ -373,12 +375,27 @@ def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:
         yield Finding("problem", "no server can take a job; `hocket servers` says why")
     if unready := counts.get("unready"):
         yield Finding("warning", f"{unready} servers cannot start jobs; `hocket servers` says why")
-    if silent := counts.get("silent"):
-        advice = "start their agents, or switch them off and `hocket fence` them"
-        yield Finding("warning", f"{silent} servers are silent; {advice}")
     if unregistered := counts.get("unregistered"):
         servers = words.count(unregistered, "server")
         yield Finding("warning", f"no agent has ever connected for {servers}; start one on each")
+
+
+def _silent(servers: list[ServerView]) -> Iterator[Finding]:
+    unreported = [it.unreported for it in servers if it.state == "silent"]
+    if silent := unreported.count(False):
+        advice = "start their agents, or switch them off and `hocket fence` them"
+        yield Finding("warning", f"{silent} servers are silent; {advice}")
+    if waiting := unreported.count(True):
+        what = f"the restore still awaits the reports of {words.count(waiting, 'server')}"
+        advice = "agents report in turns, so wait while that falls; fence only what is off"
+        yield Finding("warning", f"{what}; {advice}")
+
+
+def _fenced_witnesses(view: ClusterView, servers: list[ServerView]) -> Iterator[Finding]:
+    if names := [it.name for it in servers if it.state == "fenced" and it.unreported]:
+        what = f"jobs may be held for the fenced {words.listing(names)}, unheard since the restore"
+        advice = "start each again, or `hocket server remove` it if it will not return"
+        yield Finding("problem" if view.jobs.get("held") else "warning", f"{what}; {advice}")
 
 
 def _credentials_in_use(servers: list[ServerView]) -> Iterator[Finding]:

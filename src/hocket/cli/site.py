@@ -2,7 +2,6 @@
 
 import re
 import socket
-from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -132,20 +131,31 @@ def _harmless_names(site: Site) -> dict[Path, str]:
     """For this folder's keys, so that no copy of them overwrites one that only replicas have."""
     from hocket.scheduler.core.state.sealing import Keys
 
-    in_use: list[str] = []
-    if any(map(_is_listening, site.replicas)):
-        with suppress(HocketError), Client.for_site(site.folder, within_s=KEYS_WAIT_S) as client:
-            in_use = client.cluster().keys
     names = {file: Keys([file.read_bytes()]).names[0] for file in site.key_files}
-    if not (lacking := [name for name in in_use if name not in names.values()]):
+    if (in_use := _keys_in_use(site)) is None:
+        note("So no tokens.key is exported. Give any new replica the others' credentials/*.key.")
+    elif lacking := [name for name in in_use if name not in names.values()]:
+        note(
+            f"The replicas have the key {words.listing(lacking)}, which {site.credentials_folder} "
+            "lacks. Copy their credentials/*.key there, and to any new replica."
+        )
+        if in_use[0] not in lacking:
+            del names[site.token_key_file]
+    else:
         return {}
-    note(
-        f"The replicas have the key {words.listing(lacking)}, which {site.credentials_folder} "
-        "lacks. Copy their credentials/*.key there, and to any new replica."
-    )
-    if in_use[0] not in lacking:
-        del names[site.token_key_file]
     return {file: f"former-{name}.key" for file, name in names.items() if name not in file.name}
+
+
+def _keys_in_use(site: Site) -> list[str] | None:
+    """None if the caller's credentials are lacking or void. Empty if no replica serves."""
+    if not any(map(_is_listening, site.replicas)):
+        return []
+    try:
+        with Client.for_site(site.folder, within_s=KEYS_WAIT_S) as client:
+            return client.cluster().keys
+    except HocketError as error:
+        note(f"The replicas could not be asked for the names of their keys: {error}.")
+        return [] if isinstance(error, Unavailable) else None
 
 
 def revoke(

@@ -1,6 +1,8 @@
 """Many jobs are cancelled by few commands, in entries of a bounded size, with true answers."""
 
 import json
+from itertools import count
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -103,6 +105,19 @@ def test_a_late_try_spares_what_the_first_spared(served, small):
     assert [*first["jobs"]] == [spared] and len(first["ended"]) == 5
     alice.hold(spared)
     assert ask(served, jobs, "key", state="held", brief=True)["jobs"][spared]["state"] == "held"
+
+
+def test_a_slow_request_by_state_for_a_backups_jobs_is_answered_in_parts(
+    served, small, monkeypatch
+):
+    alice = served.client("alice")
+    jobs = [alice.submit(HELD).job for _ in range(10)]
+    monkeypatch.setattr(cancelling, "_is_from_a_backup", lambda *_: True)
+    monkeypatch.setattr(
+        cancelling, "timeouts", SimpleNamespace(now_s=count().__next__, REQUEST_S=0)
+    )
+    assert ask(served, jobs, "key", state="held", brief=True)["unreached"] == jobs[8:]
+    assert all(it.cancelled for it in cancel_each(alice, jobs, "held"))
 
 
 def test_a_user_has_no_others_jobs_listed_or_cancelled_with_their_own(served, small):

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.api import NewServer, PodSettings, PoolSettings
+from hocket.model.calendar_api import ReservationChange
 from hocket.model.cluster import Cluster
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
@@ -45,6 +46,16 @@ def test_a_pods_entry_takes_in_the_servers_that_join_the_pod():
     site.do(commands.SetPods(PodSettings((0, 1, 1))))
     site.report(3)
     assert [starts(site, ENDLESS, server) for server in range(4)] == [True, False, False, False]
+
+
+def test_a_count_keeps_a_pods_entry_within_the_pod():
+    def change(count):
+        return site.refusal(commands.ChangeReservation("paper", ReservationChange(count=count)))
+
+    site = Driver(Cluster.regular(4, 1).with_pods([0, 0, 1, 1], cores=1, gbps=400))
+    site.do(paper(pod=1))
+    assert [change(3), change(1), change(2)] == ["impossible", None, None]
+    assert site.state.ledger.calendar[0].servers == "2-3"
 
 
 @pytest.mark.parametrize("pool", ["new", None])

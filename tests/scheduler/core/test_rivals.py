@@ -76,6 +76,16 @@ def test_credentials_can_be_renewed_under_a_job(site: Driver, job: str) -> None:
     assert boot(site, "table", "host0", 3000, TaskStatus(job, 1))
 
 
+@pytest.mark.parametrize("servers", [(0, 1), (0,)])
+def test_a_reboot_with_renewed_credentials_is_let_in_if_its_task_never_began(
+    site: Driver, servers: tuple[int, ...]
+) -> None:
+    assert boot(site, "table", "host0", 2000)
+    site.place(job := site.submit(JobSpec(("train",), 8 * len(servers))), *servers)
+    assert site.state.jobs[job].latest.standby and boot(site, "other", "host0", 3000)
+    assert not site.state.servers[0].tasks
+
+
 def test_an_agent_that_finds_its_tasks_may_change_its_address(site: Driver, job: str) -> None:
     assert boot(site, "other", "elsewhere", 2000, TaskStatus(job, 1))
 

@@ -84,7 +84,10 @@ async def cancel_several(call: Call[Cancellations]) -> Cancelled:
     groups = [it for it in _groups(call, found, plain) if _has_work(replica, it)]
     errors, until_s = list[BaseException | None](), timeouts.now_s() + timeouts.REQUEST_S / 3
     unreached = list[str]()
-    has_slow_waves = call.input.state and any(it.array for it in found.values())
+    # A restore may refuse each of its jobs, and then a retry would begin with the first again.
+    has_slow_waves = call.input.state and any(
+        it.array or _is_from_a_backup(replica, it) for it in found.values()
+    )
     for wave in _waves(replica.state, groups, call.input.state):
         async with call.services.waves:
             writes = (_write_cancellation(call, own) for own in wave)

@@ -36,6 +36,7 @@ def view(
         pool=pool,
         pod=cluster.place_of(number)[1] if cluster.pod_of else None,
         maintenance=first_with(repairs, number, pool),
+        unreported=server.gap is not None,
     )
 
 

@@ -67,7 +67,9 @@ def with_what_was_told(state: State, job: Job) -> Job:
             return job.with_recovered(found=None)
         ago_s = max(0.0, ledger.at_s - times.ended_s)
         seen = TaskStatus(job.id, job.attempt, row.exit, ran_s=times.ran_s, ended_ago_s=ago_s)
-        told[row.server] = Sighting(seen, ledger.uptime_s, SEATS[0], may_be_fenced=True)
+        told[row.server] = Sighting(
+            seen, ledger.uptime_s, SEATS[0], may_be_fenced=True, at_s=ledger.at_s
+        )
     if len(told) == job.latest.width:
         return job
     return job.with_recovered(told=told, found=found and replace(found, sightings=told | late))
@@ -151,13 +153,12 @@ def why_held(state: State, job: Job) -> str:
     if name := lacking_key(job):
         return f"it has run since the backup, and only the key {name} opens the record of that"
     if (found := job.recovered.found) and found.awaits in state.fenced:
-        server = state.server_name(found.awaits)
-        return f"it has run since the backup, and the fenced {server} has yet to tell how it ended"
+        return f"it has run since the backup, and {_has_yet_to_tell(state, found.awaits)}"
     if job.recovered.ends_as and (number := fenced_witness(state, job)) is not None:
-        server = state.server_name(number)
-        return f"it may have ended since the backup, and the fenced {server} has yet to tell how"
+        return f"it may have ended since the backup, and {_has_yet_to_tell(state, number)}"
     if is_lost(job):
-        return "a restore forgot it, and some server has yet to tell what became of it"
+        why = "some server has yet to tell what became of it (`hocket doctor` names that)"
+        return f"a restore forgot it, and {why}"
     if job.recovered.released_to is not None:
         server = state.server_name(job.recovered.released_to)
         return f"it was released after an earlier restore, and started on {server}"
@@ -168,6 +169,12 @@ def why_held(state: State, job: Job) -> str:
         or_its_name = ", or such a job may have its name" * is_singleton
         return f"its key may have made a job that a restore forgot{or_its_name}"
     return "it may have run since the backup that was restored"
+
+
+def _has_yet_to_tell(state: State, number: int) -> str:
+    server = state.server_name(number)
+    advice = f"if it will not return, `hocket server remove {server}` ends the wait"
+    return f"the fenced {server} has yet to tell how it ended ({advice})"
 
 
 def may_have_run_untold(state: State, job: Job) -> bool:

@@ -11,6 +11,7 @@ from hocket.model.messages import GANG_PORT_OFFSETS
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.core.state.tickets import unpacked
 
 OFFSETS = GANG_PORT_OFFSETS
 _LAST_PORT = 65_535
@@ -19,6 +20,17 @@ _LAST_PORT = 65_535
 def meeting_at(state: State, number: int) -> list[Job]:
     known = (state.jobs[each] for each in state.servers[number].gangs if each in state.jobs)
     return [each for each in known if _port_at(each, number)]
+
+
+def running_on(state: State, number: int) -> Job | None:
+    """One that meets there, and may have a task left on another server."""
+    return next((job for job in meeting_at(state, number) if _may_run(state, job)), None)
+
+
+def _may_run(state: State, job: Job) -> bool:
+    if job.is_placed or not (found := job.recovered.found):
+        return job.is_placed
+    return job.id in state.orphaned or not state.unheard.isdisjoint(unpacked(found.ticket.servers))
 
 
 def _port_at(job: Job, number: int) -> int:

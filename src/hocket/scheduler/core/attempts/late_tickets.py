@@ -79,6 +79,6 @@ def _run(state: State, ticket: Ticket, sighting: Sighting) -> tuple[float, float
     """Its cost and its dates."""
     ledger, seen = state.ledger, sighting.task
     ran_s = min(seen.ran_s or 0.0, max(0.0, ledger.at_s - ticket.placed_s) + MOST_UNDATED_S)
-    ended_s = ledger.at_s - (ledger.uptime_s - sighting.uptime_s) - seen.ended_ago_s
+    ended_s = ledger.at_s - sighting.age_s(ledger.uptime_s, ledger.at_s) - seen.ended_ago_s
     since_s = max(ticket.placed_s, ended_s - ran_s)
     return ran_s * (len(ticket.slots) or ticket.spec.cores or 1), since_s, since_s + ran_s

@@ -125,7 +125,7 @@ def end_attempt(state: State, job: Job) -> None:
     else:
         job = outages.begin(state, job)
     ended_s = min(job.latest.ended_s, state.ledger.at_s)
-    if end not in _OUTCOMES:
+    if must_wait or end not in _OUTCOMES:
         job = job.with_totals(requeued=(job.latest.number, ended_s))
     if job.restored and (must_wait or end not in _OUTCOMES):
         job = job.with_attempt(held_end_s=ended_s)

@@ -122,7 +122,8 @@ def _after_an_end(state: State, job: Job) -> None:
     if is_called_off:  # unless an attempt is still found
         return
     for other in others:
-        if other.starts_with > len(others):
+        has_missed_the_end = job.set_end and other.may_have_run  # so it is never released alone
+        if other.starts_with > len(others) and not has_missed_the_end:
             state.put_job(other.with_backoff(starts_with=len(others)))
 
 

@@ -66,7 +66,8 @@ def _changed(state: State, command: ChangeReservation) -> Steps[Reservation]:
         pool = None if asked.servers else old.pool or next(iter(old.sizes), None)
         new = NewReservation(old.name, servers=asked.servers, pool=pool, count=asked.count)
         had = frozenset[int]() if asked.servers else choosing.servers_of(state, old)
-        among = None if asked.servers else old.among
+        bound = old.among if old.pod is None else old.servers  # a pod's entry has all of the pod
+        among = None if asked.servers else bound
         entry = replace(entry, among=among)
         entry = yield from _with_servers(state, entry, new, command.chosen, had)
     return entry

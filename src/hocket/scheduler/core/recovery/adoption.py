@@ -85,6 +85,22 @@ def note_exit(state: State, number: int, sighting: Sighting) -> None:
         state.put_job(job.with_recovered(found=found))
 
 
+def note_dropped(state: State, number: int, job_id: str, gone_s: float) -> None:
+    """A cancelled orphan is not spared, so its agent drops it at its end, and tells no exit.
+
+    `gone_s` is the uptime until which it is known to have been listed.
+    """
+    job, ledger = state.jobs.get(job_id), state.ledger
+    found = job.recovered.found if job and job.cancelled else None
+    if not (found and (known := found.sightings.get(number))):
+        return
+    if known.task.exit is None and known.task.ran_s is not None:
+        more_s = max(0.0, gone_s - known.uptime_s)
+        task = replace(known.task, exit=tasks.NOT_FOUND, ran_s=known.task.ran_s + more_s)
+        at_s = (known.at_s or ledger.origin_s + known.uptime_s) + more_s
+        note_exit(state, number, replace(known, task=task, uptime_s=gone_s, at_s=at_s))
+
+
 def advance(state: State) -> None:
     """Does what has waited for the servers that have just reported, or been fenced."""
     changes = state.changes
@@ -116,8 +132,11 @@ def _end_held(state: State, job_ids: Iterable[str], has_heard_all: bool) -> None
             if not state.why_it_may_run(job.id):
                 was_ended_so = job.stop_cause == "cancellation"
                 lifecycle.finish(state, job, "cancel", job.latest.held_end_s * was_ended_so)
-        elif job.recovered.found or doubts.lacking_key(job) or _awaits_a_witness(state, job):
+        elif job.recovered.found or doubts.lacking_key(job):
             continue
+        elif _awaits_a_witness(state, job):
+            if (reason := holds.why_held(state, job)) != job.reason:  # it is now another
+                state.put_job(replace(job, reason=reason))
         elif ending := job.recovered.ends_as:
             job, ended_s = job.with_recovered(ends_as=None), job.latest.held_end_s
             if not state.is_spared(job.id):
@@ -180,6 +199,7 @@ def _try(state: State, job_id: str) -> None:
         return
     ticket = found.ticket
     placement = Placement(unpacked(ticket.servers), ticket.slots)
+    await_added(state, placement.servers)
     if (number := _awaited(state, job, found, placement)) is not None:
         job = job.with_recovered(found=replace(found, awaits=number))
         state.put_job(job if job.cancelled else replace(job, reason=holds.why_held(state, job)))
@@ -192,6 +212,14 @@ def _try(state: State, job_id: str) -> None:
         for number in placement.servers:
             if state.ledger.cluster.pool_of(number) != state.ledger.cluster.pool(job.spec.pool):
                 replaced_machines.note_misfit(state, number)
+
+
+def await_added(state: State, numbers: Iterable[int]) -> None:
+    """Those of these that were taken for new, since they were added once all seemed settled."""
+    for number in numbers:
+        server = state.servers[number] if number < len(state.servers) else None
+        if server and server.gap and not server.gap.is_awaited and server.fenced is None:
+            state.put_server(number, replace(server, gap=replace(server.gap, is_awaited=True)))
 
 
 def _awaited(state: State, job: Job, found: Found, placement: Placement) -> int | None:
@@ -313,7 +341,7 @@ def _take_over(state: State, job: Job, number: int, found: Found) -> bool:
     if not (sighting and (sighting.task.exit or job.id in server.orphans)):
         return False
     state.put_server(number, server.without_orphan(job.id))
-    held_s = state.ledger.uptime_s - sighting.uptime_s
+    held_s = sighting.age_s(state.ledger.uptime_s, state.ledger.at_s)
     presence.note_task(state, _task(state, job, number), sighting.task, held_s, sighting.consumed)
     return True
 
@@ -322,7 +350,7 @@ def _note_missing(state: State, job: Job, number: int, longest: Sighting) -> Non
     """It is taken to have run for as long as its peers."""
     server, task = state.servers[number], _task(state, job, number)
     end = tasks.FENCED if server.state in ("fenced", "removed") else tasks.NOT_FOUND
-    held_s = state.ledger.uptime_s - longest.uptime_s
+    held_s = longest.age_s(state.ledger.uptime_s, state.ledger.at_s)
     measuring.note_report(state, task, replace(longest.task, exit=end), held_s, server)
     if end is tasks.FENCED:
         tasks.lost(state, task, end)

@@ -85,7 +85,8 @@ def _check_parts(state: State, restored: list[Job]) -> None:
     if len(own) < job.starts_with or any(it.is_placed or it.cancelled for it in own):
         advice = "cancel it, and submit it anew if it should run again"
         raise Refused(
-            "conflict", f"other parts of job {job.id}'s set run, or were forgotten; {advice}"
+            "conflict",
+            f"other parts of job {job.id}'s set run, have ended or were forgotten; {advice}",
         )
 
 

@@ -67,6 +67,9 @@ def report(state: State, command: Reported) -> None:
     if is_new:
         late_evidence.note_records(state, number, status)
     if gap := state.servers[number].gap if is_new else None:
+        if not (gap.is_awaited or gap.is_late) and _ran_before_the_restore(state, command):
+            first = state.ledger.recovery.first_added or 0
+            adoption.await_added(state, range(first, len(state.servers)))
         _take_in(state, command, gap := replace(gap, is_awaited=True))
         if status.next_page:
             server = replace(state.servers[number], gap=replace(gap, since=status.next_page))
@@ -74,9 +77,8 @@ def report(state: State, command: Reported) -> None:
             return
     for each in (*status.tasks, *status.released) if state.ledger.restored_s else ():
         arrays.recorded(state, each.job)
-    for task in status.tasks if state.servers[number].spared else ():
-        if task.exit:
-            adoption.note_exit(state, number, _sighting(state, command, task))
+    if state.servers[number].spared:
+        _note_ends_of_the_spared(state, command)
     if is_new:
         releases.note_released(state, number, status)
     before = state.servers[number]
@@ -88,6 +90,25 @@ def report(state: State, command: Reported) -> None:
         unopened_tickets.ask_again(state, number)
         late_evidence.await_no_more(state, number)
         late_tickets.forget_if_all_have_told(state)
+
+
+def _note_ends_of_the_spared(state: State, command: Reported) -> None:
+    number, status = command.server, command.status
+    for task in status.tasks:
+        if task.exit:
+            adoption.note_exit(state, number, _sighting(state, command, task))
+    server, listed = state.servers[number], {task.job for task in status.tasks}
+    is_silent = server.replica is None
+    gone_s = server.heard_after_s if is_silent else state.ledger.uptime_s - status.age_s
+    for job_id in () if status.incomplete else server.spared:
+        if job_id not in listed:
+            adoption.note_dropped(state, number, job_id, gone_s)
+
+
+def _ran_before_the_restore(state: State, command: Reported) -> bool:
+    """So it is no new server, and nor may the others be that were added with it."""
+    restored_s = state.ledger.restored_s
+    return any(it.server == command.server and it.placed_s < restored_s for it in command.tickets)
 
 
 def _spare_only_what_is_found(state: State, number: int) -> None:
@@ -186,4 +207,5 @@ def _sighting(state: State, command: Reported, task: TaskStatus) -> Sighting:
     if has_rebooted and task.exit and task in status.tasks:  # so it is no kept end
         task = replace(task, unconfirmed=True)
     may_be_fenced, consumed = has_rebooted or task.unconfirmed, presence.consumed_by(status, task)
-    return Sighting(task, uptime_s, may_be_fenced=may_be_fenced, consumed=consumed)
+    at_s = state.ledger.at_s - status.age_s
+    return Sighting(task, uptime_s, may_be_fenced=may_be_fenced, consumed=consumed, at_s=at_s)

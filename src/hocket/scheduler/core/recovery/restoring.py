@@ -76,8 +76,9 @@ def begin_again(state: State, command: Restored) -> None:
 
 def note_unlisted(state: State, command: Unlisted) -> None:
     is_soon = state.ledger.uptime_s < state.ledger.recovery.uptime_s + FORGOTTEN_CALL_S
-    state.ledger.recovery.quotas_in_doubt |= is_soon
-    called = {*state.ledger.recovery.unlisted, *command.servers}
+    new = [n for n in command.servers if not replaced_machines.was_removed(state, n)]
+    state.ledger.recovery.quotas_in_doubt |= is_soon and bool(new)
+    called = {*state.ledger.recovery.unlisted, *new}
     state.ledger.recovery.unlisted = tuple(
         number for number in sorted(called) if number >= len(state.servers)
     )

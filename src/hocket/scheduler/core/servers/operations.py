@@ -99,8 +99,9 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     )
     forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
     inherited = forgotten + power_orders.of_rack(state, new.rack)
-    is_settled = not (recovery.keys_in_doubt or state.awaits_a_server())
-    gap = recovery.gap and replace(recovery.gap, is_awaited=not is_settled)
+    is_in_doubt = recovery.keys_in_doubt or state.awaits_a_server()
+    is_awaited = is_in_doubt or bool(state.awaiting.get(cluster.servers))
+    gap = recovery.gap and replace(recovery.gap, is_awaited=is_awaited)
     added = Server(gap=gap, power_orders=inherited, former=former)
     if is_first or is_mended:  # its pool has had no planner, or that lacks the old number
         state.ledger.generation += 1
@@ -132,13 +133,16 @@ def _is_removed_unheard(state: State, number: int | None) -> bool:
 
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:
+    if command.server >= len(state.servers):
+        return replaced_machines.give_up(state, command.server)
     server, name = state.servers[command.server], state.server_name(command.server)
     if server.jobs:
         raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
     if server.unheard:
         raise Refused("conflict", f"{name} has not reported since the restore; if off, fence it")
-    if gangs := gang_ports.meeting_at(state, command.server):
-        why = f"job {gangs[0].id} runs on elsewhere, and still has its port there"
+    if gang := gang_ports.running_on(state, command.server):
+        runs = "runs on elsewhere" if gang.is_placed else "may run on a server yet to be heard"
+        why = f"job {gang.id} {runs}, and still has its port there"
         raise Refused("conflict", f"{name} cannot be removed yet, since {why}")
     if may_be_switched_off(state, server):  # it could be added again, without its power orders
         advice = "wait, or if a replica died at that, see `hocket server reclaim`"

@@ -67,8 +67,9 @@ def _may_finish(state: State, job_id: str) -> bool:
     return not (job and (job.cancelled or job.attempt >= 1000 * state.ledger.restored_s))
 
 
-def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
+def why_a_rival(state: State, number: int, status: Status | None, issued_ms: int) -> str:
     """Why this agent may be on another machine than the server's, and so proves no task gone."""
+    server = state.servers[number]
     if issued_ms < server.issued_ms:
         return "newer credentials are in use; if it is the right machine, issue new ones for it"
     if status is None or server.fenced is not None:
@@ -83,7 +84,8 @@ def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
         knows_some = has_a_page or any(seen for _, seen in pair(server, told))
         may_miss_some = not (runs_some or knows_some)  # other ends may be from long ago
     else:
-        misses_tasks = any(seen is None for _, seen in pair(server, status))
+        missed = (state.jobs[task.job] for task, seen in pair(server, status) if seen is None)
+        misses_tasks = not all(job.latest.standby for job in missed)  # which no machine may begin
         misses_orphans = not _orphans(server, status) >= set(server.spared)
         is_another = server.launch_table not in ("", status.launch_table)
         may_miss_some = is_another and (misses_tasks or misses_orphans)
@@ -156,7 +158,7 @@ def has_progressed(state: State, task: Task, seen: TaskStatus) -> bool:
 def is_accepted(state: State, command: Reported) -> bool:
     server, status = state.servers[command.server], command.status
     is_new = has_news(state, server, command.replica, status)
-    return is_new and not why_a_rival(server, status, command.issued_ms)
+    return is_new and not why_a_rival(state, command.server, status, command.issued_ms)
 
 
 def report(state: State, command: Reported) -> None:

@@ -73,6 +73,18 @@ def note_removal(state: State, number: int, is_removed: bool) -> None:
         state.ledger.revoked_ms = known | {name: known.get(name, 0) + 1}
 
 
+def give_up(state: State, number: int) -> Done:
+    """On a number that the backup lacks, such as that of an agent with mistyped credentials."""
+    recovery = state.ledger.recovery
+    if number not in recovery.unlisted:
+        raise Refused("not_found", f"there is no server {number}")
+    note_removal(state, number, is_removed=True)
+    recovery.unlisted = tuple(n for n in recovery.unlisted if n != number)
+    if not state.awaits_a_server():
+        state.changes.doubted += *state.by_state["held"], *state.arrays
+    return Done(f"Server {number} is taken to run no jobs, and is no longer awaited.")
+
+
 def note_addition(state: State, pool: str) -> None:
     known, name = state.ledger.revoked_ms, f"server-{len(state.servers) - 1}-pool"
     marks = {_COUNT: max(len(state.servers), known.get(_COUNT, 0))}

@@ -84,6 +84,11 @@ class Sighting(Struct, frozen=True, array_like=True, gc=False):
     seat: int = 0
     may_be_fenced: bool = False  # its server, since the backup and before its end was heard
     consumed: Consumed | None = None  # if it has ended
+    at_s: float = 0.0  # the date of `uptime_s`; release 0.5 kept none
+
+    def age_s(self, uptime_s: float, date_s: float) -> float:
+        """The uptime may miss an outage, and the date may step back."""
+        return max(uptime_s - self.uptime_s, date_s - (self.at_s or date_s))
 
 
 class Found(Struct, frozen=True, gc=False):
