@@ -10,6 +10,8 @@
 
 **Failed.** Barring them always took a job that needs them out of the queue. It could then not become first, and get the promise that ends its pause. `test_crashing_sets.py` caught that.
 
+**The referee.** Seed 6012 then failed with "waits beside room". The referee of idle room took lent servers as free for a paused owner, and had excused it only because the validator kept putting it off. It now takes them as busy, so a paused owner must use any room that is really idle.
+
 **Cost.** None was measured.
 
 **Test.** `test_an_owner_that_keeps_crashing_starts_smaller_on_idle_servers`.

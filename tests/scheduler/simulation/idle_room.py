@@ -8,7 +8,7 @@ which docs/planner.md gives:
 - It would be spread over racks, and some job runs whose end may give it a better place.
 - Only a part of its range fits, and some job runs whose end may give it more.
 
-What is lent counts as free for an owner, and no job waits for a borrower.
+What is lent counts as free for an owner that may evict, and no job waits for a borrower.
 A set that waits in one queue counts as one job, with whole servers for each part. Any other set is
 not judged, and may be a rival.
 """
@@ -17,6 +17,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from hocket.scheduler.core.attempts import loans
 from hocket.scheduler.core.state.job import Job
 from tests.scheduler.simulation.checks import Checks, Referee
 from tests.scheduler.simulation.cpu_jobs import has_cores_for
@@ -102,8 +103,9 @@ class IdleRoom(Referee):
         return [whole] * (job is own[0])
 
     def _busy(self, job: Job) -> list[int]:
-        """By server. To an owner of accelerators, what is lent is idle."""
-        return self._busy_for[job.spec.borrow or not job.spec.accelerators]
+        """By server. To an owner of accelerators, what is lent is idle, unless it may not evict."""
+        is_paused = self._state.ledger.uptime_s < loans.spares_until_s(job)
+        return self._busy_for[job.spec.borrow or not job.spec.accelerators or is_paused]
 
     def _allowed(self, job: Job) -> set[int]:
         spec, numbers = job.spec, range(len(self._state.servers))
