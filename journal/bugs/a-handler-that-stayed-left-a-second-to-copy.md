@@ -1,11 +1,16 @@
-# A handler that stayed left a second to copy
+# A handler that stays leaves a second to copy
 
 **Found by** a review of the rule for failed saves. A rank that awaited a crashed peer used the whole grace, and a plain `cp` was then cut short.
 
-**Cause.** Only a trainer with the library gave up the last third of its time.
+**Cause.** Only a trainer with the library says whether it has begun a save, so only it gives up the last third of its time.
 
-**Fix.** After two thirds of the time, handlers that have not touched the command's paths are ended, and the rest goes to the command. More time past the grace was not chosen, since an owner waits for a borrower.
+**Tried, and undone.** Commit 0101c6df ended, after two thirds of the time, the handlers that had not touched the command's paths. An independent test of that fix lost two sound saves, which both fitted their grace and which 0.5 keeps:
 
-**Cost.** Under `--after-save`, a handler that would begin its save in the last third no longer does.
+- Rank 0 saved, and a rank on another server waited for it at a barrier. That server's paths were untouched, so its rank was killed, and rank 0's barrier raised.
+- A handler wrote `last.pt.new` and renamed it, as the manual asks. The command named only `last.pt`, so the handler was killed in the middle of its save.
 
-**Tests.** `test_a_handler_that_stays_and_saves_nothing_leaves_time_for_the_copy`, on a made-up deadline. It was also run once on real processes, with a grace of 9 s and a copy of 1.3 s.
+Untouched paths do not show that no save is under way. Asking every server, and looking for open files, would still miss a handler that is gathering its state in memory. More time past the grace was not chosen, since an owner waits for a borrower.
+
+**Still open.** The manual's command leaves the old checkpoint whole if it is cut short.
+
+**Tests.** `tests/agent/shim/test_grace_of_handlers.py`, on simulated time: one for the sound handler, and an expected failure for the one that stays.

@@ -1,11 +1,17 @@
-# A trap's function tidied the save away
+# A trap's function tidies the save away
 
 **Found by** an independent test of stops. A script finished, its trap on EXIT removed the scratch folder, and `--after-save` found nothing.
 
-**Cause.** Submission refuses only a trap whose own text begins with that `rm`.
+**Cause.** A script that ends by itself runs its trap first. Submission refuses only a trap whose own text begins with that `rm`, and warns of any other trap on EXIT.
 
-**Fix.** Under `--after-save` each bash has a function `rm`. Within a trap it leaves out a removal of a path that the command names, of a folder above one, or of all within one, and says so. Putting the removal off until after the copy was weighed: a trap that clears the destination would then delete the result. Running the command before the trap would need the job's outcome before its script has one.
+**Tried, and undone.** Commit 0101c6df gave each bash a function `rm`, which within a trap left out the removal of a path that the command names. An independent test of that fix showed three scripts that 0.5 runs rightly, and that then succeeded with a wrong result:
 
-**Cost.** The folder stays, as at any other end, unless the command removes it. `/bin/rm`, `find -delete` and a subshell are not caught.
+- `rm -rf out/final; mv out/latest out/final` nested the new model in the old, and the old one was published.
+- `rm -f shared/lock` was left out, since the lock was all that the destination held. The next job refused to start.
+- `rm -rf cache shared/lock` was dropped whole, since the command also tidied the cache.
 
-**Tests.** `test_a_trap_in_a_function_does_not_tidy_the_save_away`; the rest is `test_nor_does_one_that_removes_it_in_another_way`, which is expected to fail.
+Nothing shows whether a removal is tidying or a part of the work. The old bug at least fails the job, with a warning at submission.
+
+**Weighed.** If the removal is put off until after the copy, a trap that clears the destination deletes the result. Running the command before the trap needs the job's outcome before its script has one.
+
+**Tests.** `test_a_trap_removes_what_it_means_to_though_the_command_names_that`. The bug is still open: `test_a_trap_in_a_function_does_not_tidy_the_save_away` is expected to fail.

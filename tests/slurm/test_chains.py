@@ -4,9 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from hocket.agent.shim.batch_folder import EVICTED_FILE
-from hocket.client import JobSpec
-from hocket.client.errors import Refused
 from tests.slurm.test_scripts import submit
 from tests.waiting import DEADLINE_S, eventually
 
@@ -59,11 +56,3 @@ def test_nor_does_a_program_that_it_had_already_started(client):
     if successor := Path("next").read_text().strip():
         client.cancel(successor)
     assert not successor
-
-
-def test_nor_does_the_trap_that_an_eviction_runs(client, tmp_path, monkeypatch):
-    for name, value in {"JOB": "1", "KEY": "k", "SRUN_FILE": f"{tmp_path}/steps"}.items():
-        monkeypatch.setenv(f"HOCKET_{name}", value)
-    (tmp_path / EVICTED_FILE).touch()
-    with pytest.raises(Refused, match="was evicted"):
-        client.submit(JobSpec(("true",), 1))

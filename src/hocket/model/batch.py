@@ -17,7 +17,6 @@ LOST_SCRIPT = "#!/bin/sh\necho 'The history has lost this script.' >&2\nexit 1\n
 SERVING_SCRIPT = "#!/bin/sh\nexec sleep 2147483647\n"  # of a component that only serves steps
 UNSHOWN_SCRIPT = "#!/bin/sh\necho 'Too long: see scontrol write batch_script.' >&2\nexit 1\n"
 
-EVICTED = "evicted"  # beside the steps' file, once an eviction runs the script's trap on its signal
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
 NO_KILL_VARIABLE = "HOCKET_NO_KILL"  # a lost step is only an error of its srun

@@ -13,8 +13,6 @@ from psutil import process_iter
 
 from hocket.agent.shim.after_save import AfterSave
 from hocket.agent.shim.checkpoint_path import search_named_paths
-from hocket.agent.shim.ending import Ending
-from hocket.agent.shim.waiting import Waiting
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, python, train
 from tests.agent.shim.test_whole_saves import ARCHIVES, LOOP
 from tests.agent.shim.test_wrappers import in_each_way
@@ -244,23 +242,28 @@ def test_the_last_copy_counts_as_a_save_and_so_is_no_hang():
     assert after_save.run("finished") == (None, "")
 
 
-@pytest.mark.parametrize(
-    "tidy", ["rm -r my/saves", "cd my; rm -rf saves/*", 'rm -rf -- "$PWD/my/"', "rm -r $TOP"]
-)
-def test_a_trap_in_a_function_does_not_tidy_the_save_away(start, tidy):
-    files = "mkdir -p my/saves; touch my/saves/{a,b,lock} other"
-    script = f"tidy() {{ rm other my/saves/lock; {tidy}; }}; trap tidy EXIT; {files}"
-    job = start(f"set -eu; {script}", 0, after_save="cp -r $TOP/saves kept", env={"TOP": "my"})
-    assert job.end().is_success and "is left out" in job.log, job.log
-    assert job.has("kept/a") and not (job.has("other") or job.has("kept/lock"))
-
-
-@known_bug("only the trap's own shell knows that it is in a trap, and only its own `rm` is asked")
-@pytest.mark.parametrize("tidy", ["(rm -r saves)", "find saves -delete"])
-def test_nor_does_one_that_removes_it_in_another_way(start, tidy):
-    (job := start(f"trap '{tidy}' EXIT; mkdir saves", 0, after_save=COPY)).end()
+@known_bug("a script that ends by itself runs its trap first")
+def test_a_trap_in_a_function_does_not_tidy_the_save_away(start):
+    job = start("tidy() { rm -r saves; }; trap tidy EXIT; mkdir saves", 0, after_save=COPY)
+    job.end()
     with the_bug():
         assert job.has("kept")
+
+
+@pytest.mark.parametrize(
+    ("tidy", "kept"),
+    [
+        ("rm -r saves; mv latest saves", {"lock", "new"}),
+        ("rm kept/lock", {"old"}),
+        ("rm -r cache kept/lock", {"old"}),
+    ],
+)
+def test_a_trap_removes_what_it_means_to_though_the_command_names_that(start, tidy, kept):
+    files = "mkdir saves latest kept cache; touch saves/old latest/new kept/lock"
+    script = f"tidy() {{ {tidy}; }}; trap tidy EXIT; {files}"
+    job = start(script, 0, after_save="cp -r saves/. kept; rm -rf cache")
+    assert job.end().is_success, job.log
+    assert {it.name for it in job.folder.glob("kept/*")} == kept
 
 
 def test_the_script_and_the_command_themselves_can_remove_it(start, tmp_path):
@@ -379,18 +382,6 @@ def has_a_sleeper(folder):
     return any(
         it.info == {"name": "sleep", "cwd": str(folder)} for it in process_iter(["name", "cwd"])
     )
-
-
-@pytest.mark.parametrize(("left_s", "is_untouched"), [(400, True), (200, True), (200, False)])
-def test_a_handler_that_stays_and_saves_nothing_leaves_time_for_the_copy(left_s, is_untouched):
-    waiting = Waiting({"container": None}, Mock(), Mock())
-    waiting.end_within(left_s)
-    ending = Mock(waiting=waiting, _for_a_copy_s=300, _cut_deadline_s=0.0)
-    ending.after_save.has_an_untouched_source.return_value = is_untouched
-    Ending._set_aside_time_to_copy(ending)
-    assert (not waiting.left_s) == (left_s < 300 and is_untouched)
-    Ending._judge_warned(ending, Mock(), {}, have_left_well=False, must_save=False)
-    assert waiting.left_s > left_s / 2
 
 
 @known_bug("the strict shell's rules would break sound scripts")

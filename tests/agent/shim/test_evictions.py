@@ -4,6 +4,7 @@ import pytest
 
 from hocket.model.batch import Batch, Notice
 from tests.agent.shim.ends import python
+from tests.known_bugs import known_bug, the_bug
 
 
 def task(*names):
@@ -45,19 +46,19 @@ def test_a_signal_for_the_script_changes_nothing(start):
     assert end_of(start, f"{TRAPS}{task('SIGUSR1')} & wait", to_script=True) == {"trap-SIGTERM"}
 
 
+@known_bug("such a trap is written for the time limit, and may end the job or submit a successor")
 def test_a_script_that_saves_only_in_its_trap_on_that_signal_is_told(start):
     noted = end_of(start, f"trap ': >trap-SIGUSR1' USR1; {task('SIGHUP')} & wait", to_script=True)
-    assert noted == {"trap-SIGUSR1"}
+    with the_bug():
+        assert noted
 
 
-@pytest.mark.parametrize("step", ["srun ", ""])
-def test_and_so_is_the_program_to_which_it_would_pass_that_on(start, step):
-    program = step + task("SIGUSR1").removeprefix("srun ")
-    script = f"trap 'kill -USR1 $!; wait; : >trap-SIGUSR1' USR1; {program} & wait"
-    assert end_of(start, script, to_script=True) == {"task-SIGUSR1", "trap-SIGUSR1"}
+def test_no_word_for_the_trainer_is_left_behind_to_end_the_next_attempt(start, tmp_path):
+    end_of(start, f"trap ': >STOP' USR1; {task('SIGHUP')} & wait; wait", to_script=True)
+    assert not (tmp_path / "STOP").exists()
 
 
-def test_but_not_at_a_cancellation(start):
+def test_nor_does_a_cancellation_run_such_a_trap(start):
     script = f"trap ': >trap-SIGUSR1' USR1; {task('SIGHUP')} & wait"
     assert not end_of(start, script, to_script=True, evicted=False)
 

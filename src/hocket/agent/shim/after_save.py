@@ -42,7 +42,6 @@ from hocket.agent.shim.steps import Steps
 from hocket.agent.shim.stop_orders import readable
 from hocket.agent.shim.strict_shell import jobs_in, strictly
 from hocket.agent.shim.survey import Survey
-from hocket.agent.shim.traps import AFTER_SAVE_VARIABLE
 from hocket.agent.shim.waiting import Waiting
 from hocket.agent.timeouts import (
     CHECKPOINT_SCAN_S,
@@ -274,7 +273,7 @@ class AfterSave:
         return None
 
     def _start(self, command: list[str], stdio: Stdio) -> int:
-        variables, enter = self._steps.exports.all() | {AFTER_SAVE_VARIABLE: "1"}, list[str]()
+        variables, enter = self._steps.exports.all(), list[str]()
         spec: Json = {"command": command}
         if (step := self._steps.trainers_step) and step.container:
             spec["container"], own_name = step.container

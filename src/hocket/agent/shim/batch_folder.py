@@ -13,7 +13,6 @@ from typing import BinaryIO, TypedDict
 
 SCRIPT_FILE, STEPS_FILE, REQUEUE_FILE, COMMANDS_FOLDER = "script", "steps", "requeue", "bin"
 REFUSALS_FILE = "refusals"
-EVICTED_FILE = "evicted"  # which only an eviction makes; see `evictions`
 TASK_GPUS_VARIABLE = "HOCKET_TASK_GPUS"  # from srun: which of the job's GPUs, counted from 0
 DEPUTY_OPTION = "--for-login-node"  # the first word of an srun that acts for one there
 _MOST_REFUSAL_BYTES = 200

@@ -120,14 +120,14 @@ def list_named_paths(job: Orders, form: str) -> list[str]:
     return _for_named_paths(job, f"""find -L "$@" -type f -printf '{form}'; false""")
 
 
-def named_paths(command: str) -> list[str]:
+def _named_paths(command: str) -> list[str]:
     """Its words, in a form that a shell can expand without running anything."""
     words = _BETWEEN_WORDS.split(re.sub(r"['\"\\]", "", command))
     return list(dict.fromkeys(_LEADING_VARIABLE.sub(r"${\1\2:?}", it) for it in words if it))
 
 
 def _for_named_paths(job: Orders, action: str) -> list[str]:
-    script, words = _FOR_EACH_PATH.replace("{action}", action), named_paths(job["after_save"])
+    script, words = _FOR_EACH_PATH.replace("{action}", action), _named_paths(job["after_save"])
     return ["/bin/sh", "-c", script, "\n".join(words), *no_logs(job)]
 
 

@@ -9,8 +9,8 @@ from hocket.agent.shim.family import Member, trees
 from hocket.agent.shim.traps import END, END_AT_ONCE, PRELUDE_VARIABLE
 
 
-def traps_of(shell: Member, number: int, notice: int = 0) -> list[int]:
-    """Those that a forced end runs: on this signal, SIGTERM or else `notice`, and on EXIT.
+def traps_of(shell: Member, number: int) -> list[int]:
+    """Those that a forced end runs: on this signal or else on SIGTERM, and on EXIT.
 
     With a trap on EXIT bash catches every fatal signal, and every shell catches SIGINT. A fork of
     bash that still catches SIGRTMAX has yet to drop its parent's traps.
@@ -19,8 +19,7 @@ def traps_of(shell: Member, number: int, notice: int = 0) -> list[int]:
     if shell.role != "shell" or (process.is_fork and process.catches(END)):
         return []
     known = state_of(shell.pid).traps
-    marks = {number: number, signal.SIGTERM: signal.SIGTERM, notice: notice}
-    marks[ON_EXIT] = signal.SIGVTALRM
+    marks = {number: number, signal.SIGTERM: signal.SIGTERM, ON_EXIT: signal.SIGVTALRM}
     found = [it for it, mark in marks.items() if process.catches(mark)]
     found = [it for it in found if it != signal.SIGINT or not (known is None or process.is_fork)]
     found = [it for it in found if known is None or it in known]

@@ -9,22 +9,19 @@ what follows may be for finished work.
 its trap on EXIT is under way, so it would neither run that at an `exit` nor keep the code.
 
 Under `--after-save` a batch script, or a task's, also gets a trap on EXIT, which adds its variables
-to the file for `exports`. A trap of its own replaces that. And since a script that ends by itself
-runs its traps first, the `rm` of a trap spares the paths which that command names.
+to the file for `exports`. A trap of its own replaces that.
 """
 
 import os
-import re
 import shlex
 import signal
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 
 from hocket.agent.shim.batch_folder import KEEPING_COMMANDS
 
 PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 OWN_VARIABLE = "HOCKET_BASH_ENV"  # the job's own BASH_ENV, which the prelude reads next
-AFTER_SAVE_VARIABLE = "HOCKET_IS_AFTER_SAVE"  # which may tidy up itself
 END, END_AT_ONCE = signal.SIGRTMAX, signal.SIGRTMAX - 1
 
 # 192 is the code of a `wait` that END has cut short.
@@ -34,12 +31,10 @@ _hocket_end() {
     trap : RTMAX RTMAX-1  # a reminder may come late
     trap - CHLD DEBUG RETURN  # bash misreads a $(...) during which another trap comes
     ulimit -Sn hard
-    local _hocket_signal=${HOCKET_SIGNAL:-SIGTERM} _hocket_notice=TERM
-    local _hocket_file=${_hocket_commands%/*}/evicted
-    [[ ! $_hocket_commands || ! -s $_hocket_file ]] || IFS= read -r _hocket_notice <"$_hocket_file"
-    eval "_hocket_own=(`set +o posix; trap -p "$_hocket_signal" TERM "$_hocket_notice"`)"
+    local _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
+    eval "_hocket_own=(`set +o posix; trap -p "$_hocket_signal" TERM`)"
     eval "_hocket_exit=(`set +o posix; trap -p EXIT`) _hocket_error=(`set +o posix; trap -p ERR`)"
-    trap : "$_hocket_signal" TERM "$_hocket_notice"  # so that it outlives its own `kill 0`
+    trap : "$_hocket_signal" TERM  # so that it outlives its own `kill 0`
     _hocket_depth=$((${#FUNCNAME[@]} + 2)) _hocket_ended='137 143' _hocket_lifted=
     _hocket_lower='trap - DEBUG; _hocket_lifted=; set -e +T'
     trap "_hocket_begin_exit \$? && :; ${_hocket_exit[2]-}" EXIT
@@ -106,44 +101,13 @@ _REPORTING = r"""
         trap '{{ set +x; _hocket_report || :; }} 2>/dev/null' EXIT
     fi
 """
-# Within a trap, and only there, BASH_COMMAND stays what it was.
-_SPARING = r"""
-    if [[ ! ${HOCKET_IS_AFTER_SAVE-} ]]; then
-        _hocket_is_named() (  # whether these words are such a path, one above it, or all within it
-            set +efuET; shopt -u failglob; trap - ERR; IFS=$'\n'
-            _given=$'\n'$(realpath -sm -- "$@")$'\n'
-            cd @FOLDER@ || exit
-            for _word in @WORDS@; do for _path in $(eval "printf '%s\n' $_word"); do
-                [[ -e $_path && $_path != @(.|./|..|/|/.|/dev/!(shm*)) ]] || continue
-                _path=$(realpath -sm -- "$_path") _kept=
-                for _part in "$_path"/*; do [[ $_given == *$'\n'"$_part"$'\n'* ]] || _kept=so; done
-                [[ $_kept ]] || exit 0
-                for _part in $_given; do [[ $_path/ != "$_part"/* ]] || exit 0; done
-            done; done
-            exit 1
-        )
-        function rm {
-            { local _hocket_now=$BASH_COMMAND _hocket_spared=
-            if [[ $_hocket_now != 'local _hocket_now='* ]] && _hocket_is_named "$@"; then
-                _hocket_spared=so
-            fi; } 2>/dev/null
-            [[ $_hocket_spared ]] || { command rm "$@" && :; return; }
-            echo "hocket: a trap's rm $* is left out, since --after-save needs that" >&2
-        }
-    fi
-"""
 
 
-def write_prelude(
-    path: Path, exports: Path | None = None, named: Collection[str] = (), folder: str = "."
-) -> None:
-    """`named` has the words of `--after-save`, to be expanded in the job's `folder`."""
-    parts = {"@FOLDER@": shlex.quote(folder), "@WORDS@": shlex.join(named)}
-    sparing = re.sub("|".join(parts), lambda it: parts[it[0]], _SPARING) if named else ""
+def write_prelude(path: Path, exports: Path | None = None) -> None:
     reporting = _REPORTING.format(path=shlex.quote(str(exports))) if exports else ""
     with path.open("x") as file:
         os.fchmod(file.fileno(), 0o444)
-        file.write(_FUNCTIONS + KEEPING_COMMANDS + reporting + sparing + _START)
+        file.write(_FUNCTIONS + KEEPING_COMMANDS + reporting + _START)
 
 
 def prelude_variables(variables: Mapping[str, str], prelude: str) -> dict[str, str]:
