@@ -1,5 +1,7 @@
 """Every trained weight comes back with its values and its type, or that is said by name."""
 
+import zlib
+
 import pytest
 
 from tests.gate.attempts import judge, run
@@ -163,6 +165,17 @@ torch.nn.Module._keys_to_ignore_on_save = None
 """
     )
     assert judge(tmp_path, script("habits", "Trainer", habit), [[2, 5]]) == EXACT
+
+
+@pytest.mark.parametrize("size", [0, 3, 700_000])
+def test_a_checksum_leaves_a_buffer_free_to_grow(size):
+    import torch
+
+    from hocket.gate.checks.parts import checksum
+
+    buffer = torch.rand(size)
+    assert checksum(buffer) == zlib.crc32(buffer.clone().numpy())
+    assert len(buffer.resize_(size + 100)) == size + 100
 
 
 def test_a_buffer_that_changes_beside_adapters_declines_nothing(tmp_path):

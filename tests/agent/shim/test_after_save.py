@@ -13,6 +13,7 @@ from psutil import process_iter
 
 from hocket.agent.shim.after_save import AfterSave
 from hocket.agent.shim.checkpoint_path import search_named_paths
+from hocket.agent.shim.saves import Saves
 from tests.agent.shim.ends import COPY, FULL_DISK, TRAIN, python, train
 from tests.agent.shim.test_whole_saves import ARCHIVES, LOOP
 from tests.agent.shim.test_wrappers import in_each_way
@@ -376,6 +377,23 @@ def test_a_brief_sign_of_training_vouches_for_nothing_that_is_written_later(
     job.await_trainers(2)
     eventually(lambda: has_a_sleeper(tmp_path))
     assert ("--trainer" not in job.cancel().fault) == job.has("kept") == is_kept
+
+
+def test_but_it_does_for_what_its_program_wrote_after_the_last_survey():
+    program, survey = MagicMock(role="unknown"), MagicMock(is_named=False, trainers=[])
+    program.name, survey.members = "train.py", [program]
+    program.process.started = time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK")
+    survey.is_stated = survey.is_the_command = lambda _: False
+    saves = Saves(Mock(last_saves=list), is_stoppable=False)
+    assert saves.find_trainers(survey, "")
+    saved_s = time.monotonic()
+    saves.look_again()
+    assert saves.is_watching
+    program.process.is_alive.return_value, left_s = False, time.monotonic()
+    saves.look_again()
+    survey.members = [Mock(role="tool")]
+    assert not saves.find_trainers(survey, "") and not saves.is_watching
+    assert saved_s <= saves.in_doubt_since_s <= left_s
 
 
 def has_a_sleeper(folder):

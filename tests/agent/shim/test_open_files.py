@@ -13,11 +13,18 @@ open("ready", "w"), time.sleep(600)
 """
 
 
-@pytest.mark.parametrize("way", ["{}", "{} >saves/output", "{} | tee saves/output"])
+@pytest.mark.parametrize("way", ["{}", "{} >saves/output", "{} | tee 'saves/out[0]'"])
 def test_a_log_with_an_unusual_name_is_no_save(start, way):
     trainer = way.format(python(ONLY_LOGS.format(way == "{}")))
     end = start(f"mkdir saves; {trainer}; publish").stop()
     assert (end.save, end.checkpoint_changed) == ("in_time", False)
+
+
+def test_but_one_that_the_handler_puts_in_place_is(start):
+    renames = ONLY_LOGS.replace(
+        'print("bye", file=history)', '__import__("os").rename(history.name, "saves/part-1")'
+    )
+    assert start(f"mkdir saves; {python(renames.format(True))}; publish").saves()
 
 
 def test_a_file_that_may_lack_its_ending_is_named_in_the_log(start):

@@ -77,6 +77,9 @@ def test_also_in_shared_memory(tmp_path):
         "aws s3 cp - shared <saves/last",
         'tar c saves >"shared/config"',
         "cp 'saves shared",
+        "until cp -r saves shared; do sleep 1; done",
+        "for ((;;)); do cp -r saves shared || :; done",
+        "keep() { cp -r saves shared || keep; }; keep",
     ],
 )
 def test_of_anything_else_nothing_is_known_and_no_part_is_run(tmp_path, command):

@@ -14,6 +14,7 @@ from fnmatch import fnmatch
 
 from hocket.agent.shim.errands import ask
 from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.process_tree import WrittenFile
 from hocket.agent.timeouts import CHECKPOINT_SCAN_S
 
 LOG_NAMES = "log", "log.txt", "*.log", "*.out", "*.err", "*.tfevents.*", "*.wandb", "metrics.csv"
@@ -64,11 +65,14 @@ _ANSWER = re.compile(r"^(?:newest|now): ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTIL
 
 
 class CheckpointPath:
-    def __init__(self, job: Orders, limit_s: float, logs: Iterable[int] = ()) -> None:
-        """Make it before any process of the job is signalled. `logs` has the inodes of some."""
+    def __init__(self, job: Orders, limit_s: float, logs: Iterable[WrittenFile] = ()) -> None:
+        """Make it before any process of the job is signalled. A renamed log is one no more."""
         self._job = job
-        inodes = sorted({*logs} - {0})[:_MOST_LOGS]
-        self._tests = no_logs(job) + [word for it in inodes for word in ("!", "-inum", str(it))]
+        self._tests = no_logs(job)
+        known = {(it.inode, it.path.rpartition("/")[2]) for it in logs if it.inode}
+        for inode, name in sorted(known)[:_MOST_LOGS]:
+            pattern = re.sub(r"[\\*?[]", r"\\\g<0>", name)
+            self._tests += ["!", "(", "-inum", str(inode), "-name", pattern, ")"]
         self._began_s = time.monotonic()
         self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S))
 

@@ -11,6 +11,7 @@ import re
 _TOOLS = "cp mv rm ln mkdir sync rsync tar scp rclone aws gsutil gcloud azcopy s5cmd"
 _OUTPUT = re.compile(r"""[0-9]*&?>+&?\s*[^\s;&|()'"]+""")
 _HIDES_A_PATH = re.compile(r"\$\(|`|<")
+_MAY_NEVER_END = re.compile(r"\b(while|until)\s|\(\(")  # since its tools always fail, or never do
 _TICK_S = 0.01  # by which the times of files lag
 
 # It is rehearsed twice, so that it takes the branches for success and for failure.
@@ -20,7 +21,7 @@ _rehearse() (
     for _tool in TOOLS; do eval "$_tool() { printf '%s\0' \"\$@\" >&3; return $1; }"; done
     for _tool in echo trap set sleep; do eval "$_tool() { :; }"; done
     _off=$(compgen -b | grep -vxE ':|true|false|eval|printf|return|enable')
-    PATH=/dev/null; builtin set -ur --; enable -n $_off enable
+    PATH=/dev/null FUNCNEST=10; builtin set -ur --; enable -n $_off enable
     eval "$_command"
 )
 mapfile -d '' _words < <(
@@ -48,7 +49,7 @@ def rehearsal(command: str, since_s: float, began_s: float, tests: list[str]) ->
     One of them must have a file from after the second, or they may be the wrong ones. Only what
     passes these `tests` of `find` counts.
     """
-    if _HIDES_A_PATH.search(command):
+    if _HIDES_A_PATH.search(command) or _MAY_NEVER_END.search(command):
         return ["false"]
     dates = (f"{it - _TICK_S:.6f}" for it in (since_s, began_s))
     return ["bash", "-pc", _SCRIPT, _OUTPUT.sub(" ", command), *dates, *tests]

@@ -36,6 +36,7 @@ class Saves:
         self._is_sure = self._has_failed = self._has_gone_on = False
         self._guesses: list[Process] = []  # the latest that were seen
         self._seen_s = 0.0  # when that was
+        self.is_watching = False  # one of them still ran at the last look
         self.began_s = 0.0  # when the first trainer that was seen had started
 
     @property
@@ -52,6 +53,13 @@ class Saves:
         """What was written after this time may be a fetch. 0 if there is no such doubt."""
         is_in_doubt = self._has_gone_on and not (self._is_sure or self._trainers.last_saves())
         return self._seen_s if is_in_doubt else 0.0
+
+    def look_again(self) -> None:
+        """Far more often than a survey, since a trainer saves just before it leaves."""
+        now_s = time.monotonic()
+        self.is_watching = not self._is_sure and any(it.is_alive() for it in self._guesses)
+        if self.is_watching:
+            self._seen_s = now_s
 
     def find_trainers(self, survey: Survey, name: str) -> list[Member]:
         """Notes and returns them. A stoppable job's must be ready to save."""

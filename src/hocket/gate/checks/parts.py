@@ -45,6 +45,7 @@ _CODE = type, types.ModuleType, *_FUNCTIONS
 _CACHED: Any = type(cache(int))
 _CLASS_NOTES = re.compile(r"__(annotations|slotnames|dataclass_\w+|pydantic_\w+|signature)__")
 _MANY_ITEMS, _CHUNK_ITEMS, _CHUNK_BYTES = 1000, 4096, 1 << 22
+_COPIED_BYTES = 1 << 20
 _HOOK_TABLES = {key for key in vars(torch.nn.Module()) if "hooks" in key}
 _SETTING_UP = "__init__", "__post_init__", "setup", "prepare_data"  # which every attempt repeats
 _IMMUTABLE_TYPE = 1 << 8
@@ -102,7 +103,10 @@ def checksum(tensor: Any) -> int:
         return checksum(plain.indices()) ^ checksum(plain.values())
     flat = plain.resolve_conj().contiguous().as_strided([plain.numel()], [1]).view(torch.uint8)
     if flat.is_cpu:
-        return zlib.crc32(flat.numpy())
+        total = 0
+        for it in flat.split(_COPIED_BYTES):  # what numpy has seen can never again be resized
+            total = zlib.crc32(it.clone().numpy(), total)
+        return total
     weights = torch.arange(1, min(len(flat), _CHUNK_BYTES) + 1, device=flat.device)
     sums = [(it * weights[: len(it)]).sum() for it in flat.split(_CHUNK_BYTES)]
     return hash(tuple(torch.stack(sums).tolist()))
