@@ -21,7 +21,8 @@ _rehearse() (
     for _tool in TOOLS; do eval "$_tool() { printf '%s\0' \"\$@\" >&3; return $1; }"; done
     for _tool in echo trap set sleep; do eval "$_tool() { :; }"; done
     _off=$(compgen -b | grep -vxE ':|true|false|eval|printf|return|enable')
-    PATH=/dev/null FUNCNEST=10; builtin set -ur --; enable -n $_off enable
+    readonly PATH=/dev/null FUNCNEST=10 BASH_CMDS  # which `set -r` alone leaves writable
+    builtin set -ur --; enable -n $_off enable
     eval "$_command"
 )
 mapfile -d '' _words < <(
