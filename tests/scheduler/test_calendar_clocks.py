@@ -81,6 +81,24 @@ def test_but_it_leaves_in_time_by_the_clock_that_has_not(site):
     assert is_asked_to_leave(site, in_s=60)
 
 
+@pytest.mark.parametrize(("errors_s", "is_due"), [((3600, 3600, 0), False), ((-3600, 0, 0), True)])
+def test_an_outage_does_not_hide_which_clocks_have_jumped(site, errors_s, is_due):
+    def set_clocks():
+        for node, error_s in zip(site.nodes, errors_s, strict=True):
+            node.clock_error_s = error_s
+
+    run_a_job_that_can_save(site)
+    set_clocks()
+    site.wait(20.0)
+    restarts = [site.world._crash_replica(number) for number in range(3)]
+    site.wait(30.0)
+    for restart in restarts:
+        restart()
+    set_clocks()
+    site.wait(30.0)
+    assert is_asked_to_leave(site, in_s=60) == is_due  # by the date of most clocks
+
+
 def test_nor_late_though_one_of_two_lags(site):
     run_a_job_that_can_save(site)
     site.nodes[site.state.ledger.leader - 1].crash()

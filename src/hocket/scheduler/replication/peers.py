@@ -271,17 +271,17 @@ class Peers:
     def agreed_date_s(self, steady_s: float | None) -> float:
         """The latest that most replicas' clocks have reached, or all that are in reach.
 
-        But those that have jumped do not outvote one that still shows `steady_s`, as all would if
-        none had since they last agreed.
+        But those that have jumped do not outvote one that has not. Such a clock shows `steady_s`
+        and any outages since all last agreed, so it is taken to be the earliest that is not behind.
         """
         told = (self.greetings[peer].date_s for peer in self.others if self.reaches(peer))
         dates_s = sorted((self.date_s, *told), reverse=True)
         agreed_s = dates_s[: self.replicas // 2 + 1][-1]
-        if steady_s is None:
+        if steady_s is None or abs(agreed_s - steady_s) <= CLOCKS_AGREE_S:
             return agreed_s
-        return next(
-            (it for it in (agreed_s, *dates_s) if abs(it - steady_s) <= CLOCKS_AGREE_S), agreed_s
-        )
+        not_behind_s = (it for it in dates_s if it >= steady_s - CLOCKS_AGREE_S)
+        earliest_s = min(not_behind_s, default=agreed_s)
+        return min(earliest_s, max(agreed_s, steady_s))  # it may itself have jumped ahead
 
     def dating(self, own_s: float) -> Dating:
         return self._clocks.dating(own_s, list(filter(self.reaches, self.others)), now_s())
