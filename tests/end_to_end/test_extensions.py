@@ -23,8 +23,9 @@ def test_it_is_in_doubt_until_the_shim_has_the_limit(tmp_path):
         lab.agents[0].pause()
         try:
             assert "the old limit" in client.update(again, time_limit_s=3600).message
-            with lab.client(within_s=5.0) as hasty, pytest.raises(OutcomeUnknown):
-                hasty.update(once, time_limit_s=3600)
+            for limit_s in 7200, 3600:
+                with lab.client(within_s=5.0) as hasty, pytest.raises(OutcomeUnknown):
+                    hasty.update(once, time_limit_s=limit_s)
         finally:
             lab.agents[0].resume()
         eventually(lambda: all(map(is_confirmed, jobs)))

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -103,6 +104,31 @@ def test_it_is_not_acknowledged_while_the_old_limit_could_end_the_job_for_good(s
         site.report(0, job, replace(KILLED, ran_s=600))
         assert site.state_of(job) == "failed"
     assert code() == ("done" if is_taken else "unknown")
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_safe"),
+    [
+        ([2 * HOUR_S, HOUR_S], False),
+        ([2 * HOUR_S, HOUR_S, 900], False),
+        ([300, "taken", 500, 400], False),
+        (["restore", 500], False),
+        ([500], True),
+        ([500, 400], True),
+        ([2 * HOUR_S, "taken", HOUR_S], True),
+    ],
+)
+def test_a_shorter_limit_is_no_safer_if_a_server_may_hold_a_still_shorter(site, changes, is_safe):
+    job = site.run(SHORT, 0)
+    for change in changes:
+        if change == "taken":
+            site.say(0, job, limit_version=desired(site.state, 0).launches[0].limit_version)
+        elif change == "restore":
+            site.do(commands.Restored(int(site.now_s)))
+        else:
+            done = site.do(limit(job, change))
+    with nullcontext() if is_safe else pytest.raises(commands.Refused):
+        check_is_safe(site.state, [job], done)
 
 
 def test_a_job_on_standby_needs_no_confirmation(site):

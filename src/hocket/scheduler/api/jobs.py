@@ -1,7 +1,6 @@
 """The routes about jobs."""
 
 import asyncio
-import math
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -127,9 +126,7 @@ async def update(call: Call[JobChange]) -> api.Done:
     if asked.time_limit_s or asked.longer_by_s:
         reached = [it.id for it in sets.named(call.replica, call.path["job"], job)]
         done = await time_limits.once_taken(call.replica, reached, done, began_s)
-        old_s = job.spec.time_limit_s or math.inf  # in a retry, the new one
-        if (asked.time_limit_s or old_s) + (asked.longer_by_s or 0) >= old_s and old_s < math.inf:
-            time_limits.check_is_safe(call.replica.state, reached, done)
+        time_limits.check_is_safe(call.replica.state, reached, done)
     return done
 
 
