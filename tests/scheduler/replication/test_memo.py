@@ -68,3 +68,9 @@ def test_that_of_a_deleted_replica_is_removed(folder):
     gone.rmdir()
     name_of(folder)
     assert len(list(folder.parent.glob("hocket.*"))) == 1
+
+
+def test_but_not_that_of_one_which_has_just_had_its_first_start(folder):
+    name = name_of(folder / "new")
+    name_of(folder)
+    assert name_of(folder / "new") == name

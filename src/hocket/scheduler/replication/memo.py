@@ -48,6 +48,7 @@ def kept_memo(data_folder: Path, credentials: bytes) -> Iterator[Memo]:
     """One process at a time has it. The credentials tell it from an earlier site's."""
     with ExitStack() as stack:
         try:
+            data_folder.mkdir(parents=True, exist_ok=True)  # or its memo would look left behind
             memory = _opened(stack, os.fsencode(data_folder.resolve()), credentials)
         except OSError as error:
             logger.warning("Keeping no memo of the last entry in %s: %s.", FOLDER, error)
