@@ -4,7 +4,7 @@
 
 **The cause.** No prolog began while any epilog ran, and each epilog began at once, even ahead of a launch that had come first.
 
-**The fix.** They take turns in the order in which they came. A launch waits for the epilogs that were due when it first had room, and later epilogs wait for it. A lone task's start takes a second such turn.
+**The fix.** They take turns in the order in which they came. A launch waits for the epilogs that were due when it first had room, and later epilogs wait for it. A lone task's start took a second such turn, [which was a mistake](a-lone-job-waited-for-two-epilogs-in-turn.md).
 
 Letting the prolog run beside the later epilogs would have been simpler, but sites' hooks rely on that never happening.
 

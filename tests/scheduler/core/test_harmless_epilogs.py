@@ -40,6 +40,34 @@ def test_servers_that_have_been_mended_do_not_count_against_her():
     assert site.state_of(site.submit(ONE)) == "queued"
 
 
+def test_nor_those_that_have_since_been_drained_for_another():
+    site = HookedSite()
+    for server in range(3):
+        fail_an_epilog(site, site.submit(ONE), server)
+    for server in range(3):
+        site.do(commands.Drain(server, None))
+        fail_an_epilog(site, site.submit(ONE, user="bob"), server)
+    fail_an_epilog(site, site.submit(ONE), 3)
+    assert len(drained(site)) == 4 and site.state_of(site.submit(ONE)) == "queued"
+
+
+def test_prologs_and_epilogs_share_one_limit():
+    site = HookedSite()
+    job = site.start(JobSpec(("train",), 32), *range(4))
+    for _ in "prolog", "epilog":
+        site.end_hooks(*range(4), failure="no such user")
+    assert len(drained(site)) == 3 and site.state_of(job) == "held"
+
+
+def test_also_if_the_epilogs_fail_first():
+    site = HookedSite()
+    for server in range(3):
+        fail_an_epilog(site, site.submit(ONE), server)
+    job = site.start(ONE, 3)
+    site.end_hooks(3, failure="no such user")
+    assert len(drained(site)) == 3 and site.state_of(job) == "held"
+
+
 def test_a_training_waits_only_for_the_epilogs_that_were_due_when_it_came():
     site = HookedSite()
     first, second = (site.start(JobSpec(("load",), 0), 0, slots=()) for _ in range(2))
@@ -53,9 +81,12 @@ def test_a_training_waits_only_for_the_epilogs_that_were_due_when_it_came():
     site.settle()
     assert site.state_of(second) == "succeeded"
     assert site.running_hooks(0) == [("prolog", training), ("epilog", second)]
+    site._handle(0, HookEnded(site.hooks.pop(0)[2], ""))
+    site.settle()
+    assert site.state_of(training) == "running"
 
 
-def test_nor_does_its_start_wait_for_a_chain_of_them():
+def test_nor_does_its_start_wait_for_those_that_came_during_its_prolog():
     site = HookedSite()
     loads = [site.start(JobSpec(("load",), 0), 0, slots=()) for _ in range(3)]
     site.end_hooks(0)
@@ -63,12 +94,9 @@ def test_nor_does_its_start_wait_for_a_chain_of_them():
     site.end(loads[0])
     site._handle(0, HookEnded(site.hooks.pop(0)[2], ""))
     site.settle()
-    site.end(loads[1])
-    assert site.running_hooks(0) == [("epilog", loads[0])]
-    assert site.state_of(training) == "starting"
-    site.end_hooks(0)
     assert site.state_of(training) == "running"
-    assert site.running_hooks(0) == [("epilog", loads[1])]
+    site.end(loads[1])
+    assert site.running_hooks(0) == [("epilog", loads[0]), ("epilog", loads[1])]
 
 
 def test_an_epilog_does_not_wait_for_a_launch_that_has_been_cancelled():

@@ -31,6 +31,7 @@ class FakeHooks:
     def __init__(self, host: "Host") -> None:
         self.fails_next: set[Hook] = set()
         self.runs: dict[TaskId, Run] = {}  # each task's latest, until the power goes
+        self._slots: dict[TaskId, tuple[int, ...]] = {}
         self._host = host
 
     def hand_to_a_new_agent(self) -> None:
@@ -45,6 +46,7 @@ class FakeHooks:
                 name = TaskId(launch.job, launch.attempt)
                 assert name not in self.runs, "hooks: a second prolog"
                 assert not self._has_an_epilog(), "hooks: a prolog beside an epilog"
+                self._slots[name] = launch.slots
                 self._begin(name, "prolog")
             case RunEpilog(name):
                 assert name not in self._host.processes, "hooks: an epilog beside its task"
@@ -59,8 +61,9 @@ class FakeHooks:
     def _check_start(self, launch: Launch) -> None:
         run = self.runs.get(TaskId(launch.job, launch.attempt))
         assert run == Run("prolog", ""), "hooks: a task began without its prolog"
-        is_alone = len(launch.peers) == 1 and not launch.spec.part
-        assert not (is_alone and self._has_an_epilog()), "hooks: a task began beside an epilog"
+        clearing = (self._slots[name] for name, it in self.runs.items() if it.hook == "epilog")
+        is_clear = all(map(set(launch.slots).isdisjoint, clearing))
+        assert is_clear, "hooks: a task began beside an epilog for its slots"
 
     def _has_an_epilog(self) -> bool:
         return any(run.hook == "epilog" for run in self.runs.values())

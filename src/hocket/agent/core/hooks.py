@@ -7,7 +7,8 @@ one epilog, whether or not the task began.
 A task's exit is reported without waiting for the epilog, which therefore changes no outcome. The
 next launch waits here instead: no prolog begins while an epilog runs. They take turns in the order
 in which they came, so a launch waits only for the epilogs that were due then, and later ones wait
-for it. Otherwise a chain of overlapping epilogs would keep it waiting without end.
+for its prolog to begin. Otherwise a chain of overlapping epilogs would keep it waiting without end.
+Its start takes no second turn: an epilog for other slots may run beside any task.
 
 A failure is the server's problem until a `Desired` repeats it. By then the log has drained the
 server, and has withdrawn the launches that were waiting: see `scheduler.core.servers.failed_hooks`.
@@ -67,7 +68,7 @@ class Hooks:
         """A launch keeps its place only if it now asks for its turn again."""
         self._waited, self._waiting = self._waiting, {}
 
-    def has_its_turn(self, name: TaskId) -> bool:
+    def _has_its_turn(self, name: TaskId) -> bool:
         ahead = self._waited.get(name, self._clearing) & self._clearing
         if must_wait := bool(ahead or self._failures):
             self._waiting[name] = ahead
@@ -75,7 +76,7 @@ class Hooks:
 
     def prepare(self, name: TaskId, launch: Launch) -> Iterator[BeginHooks]:
         """For a launch whose slots are free."""
-        if self._enabled and name not in self._stages and self.has_its_turn(name):
+        if self._enabled and name not in self._stages and self._has_its_turn(name):
             self._stages[name] = "prolog"
             yield BeginHooks(launch)
 

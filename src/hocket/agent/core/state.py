@@ -477,8 +477,6 @@ class AgentState:
                     ramp_up.admit(name)
                 if launch.standby or not self._is_admitted(launch):
                     continue
-                if _is_alone(launch) and not self.hooks.has_its_turn(name):  # no peer waits for it
-                    continue
                 ramp_up.note_start(name)
                 self._tasks[name] = _Task(
                     launch.places,

@@ -9,7 +9,8 @@ The user is barred after a few rounds of failures, or when they would drain too 
 From then on they drain nothing. That harms no other job, since each has a prolog of its own.
 
 Nothing ever shows that a failed epilog was the server's fault, and a busy user meets many that are.
-So rounds of those do not count, but only the servers that are still drained for them.
+So rounds of those do not count, but only the servers that are still drained for them. They share
+one limit with those of the user's prologs, since what breaks one hook mostly breaks both.
 """
 
 from msgspec.structs import replace
@@ -50,18 +51,16 @@ def take_out(state: State, number: int, status: Status) -> None:
 
 def _count(state: State, job: Job, attempt: int) -> bool:
     """Counts a failed prolog against the job's user. Returns whether it may drain its server."""
-    account, now_s = state.ledger.accounts[job.user], state.ledger.uptime_s
-    known = account.prologs
-    if known and known.is_barred:
+    known = state.ledger.accounts[job.user].prologs = _failed_prologs(state, job.user)
+    if known.is_barred:
         return False
-    if not known or now_s > known.round_s + FORGOTTEN_AFTER_S:
-        known = account.prologs = FailedPrologs()
+    now_s = state.ledger.uptime_s
     is_current = job.state == "starting" and job.attempt == attempt
     is_later = known.round_job == job.id and attempt > known.round_attempt  # though withdrawn since
     if not known.rounds or is_later or (is_current and job.latest.placed_uptime_s >= known.round_s):
         known.rounds, known.round_s = known.rounds + 1, now_s
         known.round_job, known.round_attempt = job.id, attempt
-    if may_drain := sum(known.drained.values()) < _most_drained(state):
+    if may_drain := _is_below_the_limit(state, job.user, known):
         known.drained[job.id] = known.drained.get(job.id, 0) + 1
     else:
         known.rounds = MOST_ROUNDS
@@ -73,19 +72,31 @@ def _count(state: State, job: Job, attempt: int) -> bool:
 def _count_epilog(state: State, user: str, number: int) -> bool:
     """Likewise. Jobs that have already left for the history count as those of one nameless user."""
     drains, account = state.ledger.epilog_drains, state.ledger.accounts.get(user)
-    is_barred = account and account.prologs and account.prologs.is_barred
-    own = drains.get(user, ())
-    if len(own) >= _most_drained(state) and not is_barred:
-        own = tuple(n for n in own if is_of_an_epilog(state.servers[n].drained or ""))
-    if len(own) < _most_drained(state):
-        drains[user] = own if number in own else (*own, number)
+    known = _failed_prologs(state, user)
+    if _is_below_the_limit(state, user, known):
+        for other in [name for name, servers in drains.items() if number in servers]:
+            drains[other] = tuple(n for n in drains[other] if n != number)
+        drains[user] = (*drains.get(user, ()), number)
         return True
     state.changes.notes.append(f"{state.server_name(number)} is not drained for a failed epilog.")
-    if account and not is_barred:
-        account.prologs = FailedPrologs(rounds=MOST_ROUNDS, round_s=state.ledger.uptime_s)
+    if account and not known.is_barred:
+        account.prologs = replace(known, rounds=MOST_ROUNDS, round_s=state.ledger.uptime_s)
         rights.review(state, [user])
     return False
 
 
-def _most_drained(state: State) -> int:
-    return max(MOST_ROUNDS, int(MOST_DRAINED_SHARE * len(state.servers)))
+def _failed_prologs(state: State, user: str) -> FailedPrologs:
+    account = state.ledger.accounts.get(user)
+    known = account.prologs if account else None
+    if known and (known.is_barred or state.ledger.uptime_s <= known.round_s + FORGOTTEN_AFTER_S):
+        return known
+    return FailedPrologs()
+
+
+def _is_below_the_limit(state: State, user: str, known: FailedPrologs) -> bool:
+    """Only at the limit does it look for servers that have been undrained."""
+    most = max(MOST_ROUNDS, int(MOST_DRAINED_SHARE * len(state.servers)))
+    drains, left = state.ledger.epilog_drains, most - sum(known.drained.values())
+    if (own := drains.get(user, ())) and len(own) >= left and not known.is_barred:
+        drains[user] = tuple(n for n in own if is_of_an_epilog(state.servers[n].drained or ""))
+    return len(drains.get(user, ())) < left
