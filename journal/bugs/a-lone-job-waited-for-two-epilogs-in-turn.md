@@ -6,7 +6,9 @@
 
 **The fix.** It takes one turn, as a gang always has. The second protected nothing: the epilogs for its own slots end before its prolog, and any other can begin just after its start.
 
-Keeping its place until its start was rejected. Epilogs would then wait for a slow prolog, or for a scheduler that is away, and later launches would wait for those.
+The epilogs that it held back now wait until its prolog has ended. They had been started along with it, and one was seen to begin 1 ms before it.
+
+Keeping its place until its start was rejected. Epilogs would then wait for a scheduler that is away.
 
 **Its cost.** A lone task can start while an epilog for other slots runs. The simulation forbade that. It now forbids any task's start, also a gang's, beside an epilog for its own slots.
 

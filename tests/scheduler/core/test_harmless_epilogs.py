@@ -80,9 +80,9 @@ def test_a_training_waits_only_for_the_epilogs_that_were_due_when_it_came():
     site._handle(0, HookEnded(due[2], ""))
     site.settle()
     assert site.state_of(second) == "succeeded"
-    assert site.running_hooks(0) == [("prolog", training), ("epilog", second)]
-    site._handle(0, HookEnded(site.hooks.pop(0)[2], ""))
-    site.settle()
+    assert site.running_hooks(0) == [("prolog", training)]
+    site.end_hooks(0)
+    assert site.running_hooks(0) == [("epilog", second)]
     assert site.state_of(training) == "running"
 
 

@@ -7,7 +7,7 @@ one epilog, whether or not the task began.
 A task's exit is reported without waiting for the epilog, which therefore changes no outcome. The
 next launch waits here instead: no prolog begins while an epilog runs. They take turns in the order
 in which they came, so a launch waits only for the epilogs that were due then, and later ones wait
-for its prolog to begin. Otherwise a chain of overlapping epilogs would keep it waiting without end.
+for its prolog. Otherwise a chain of overlapping epilogs would keep it waiting without end.
 Its start takes no second turn: an epilog for other slots may run beside any task.
 
 A failure is the server's problem until a `Desired` repeats it. By then the log has drained the
@@ -79,6 +79,8 @@ class Hooks:
         if self._enabled and name not in self._stages and self._has_its_turn(name):
             self._stages[name] = "prolog"
             yield BeginHooks(launch)
+        if name in self._waited and self._stages.get(name) == "prolog":
+            self._waiting[name] = set()  # or the epilogs behind it would race with its prolog
 
     def clear_up(
         self, noted: str, is_over: Callable[[TaskId], bool], is_awaited: Callable[[TaskId], bool]
