@@ -99,6 +99,31 @@ def test_an_outage_does_not_hide_which_clocks_have_jumped(site, errors_s, is_due
     assert is_asked_to_leave(site, in_s=60) == is_due  # by the date of most clocks
 
 
+def test_no_job_leaves_late_for_a_clock_that_lost_time_in_an_outage(site):
+    run_a_job_that_can_save(site)
+    restarts = [site.world._crash_replica(number) for number in range(3)]
+    site.wait(600.0)
+    for restart in restarts:
+        restart()
+    site.nodes[0].clock_error_s = -500
+    site.wait(30.0)
+    assert is_asked_to_leave(site, in_s=60)
+
+
+@known_bug("that looks like a longer outage, in which the third clock lost time")
+def test_nor_early_though_most_clocks_jump_during_an_outage(site):
+    run_a_job_that_can_save(site)
+    restarts = [site.world._crash_replica(number) for number in range(3)]
+    site.wait(30.0)
+    for restart in restarts:
+        restart()
+    for node in site.nodes[:2]:
+        node.clock_error_s = 3600
+    site.wait(30.0)
+    with the_bug():
+        assert not is_asked_to_leave(site, in_s=60)
+
+
 def test_nor_late_though_one_of_two_lags(site):
     run_a_job_that_can_save(site)
     site.nodes[site.state.ledger.leader - 1].crash()

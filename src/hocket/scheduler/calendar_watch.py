@@ -47,7 +47,7 @@ class CalendarWatch:
         log_follower: LogFollower,
         proposals: Proposals,
         leads: Callable[[], bool],
-        agreed_date_s: Callable[[float | None], float],
+        agreed_date_s: Callable[[float | None, bool], float],
         is_rushed: Callable[[], bool] = bool,
     ) -> None:
         self._log_follower, self._proposals = log_follower, proposals
@@ -68,7 +68,7 @@ class CalendarWatch:
             # This replica's clock may be ahead, so no job leaves before most clocks say so.
             ledger, origin_s = state.ledger, state.ledger.agreed_origin_s
             steady_s = None if origin_s is None else origin_s + ledger.uptime_s
-            date_s = min(ledger.date_s, self._agreed_date_s(steady_s))
+            date_s = min(ledger.date_s, self._agreed_date_s(steady_s, ledger.has_date_jumped))
             if (leads := self._leads()) and began_s - looked_s >= LOOK_S:
                 looked_s = began_s
                 approaches.look_again()

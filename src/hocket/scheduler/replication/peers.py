@@ -268,19 +268,21 @@ class Peers:
         has = {peer: self.greetings[peer].announces for peer in self.others if self.reaches(peer)}
         return sorted(each for each, it in (has | {self.me: self.announces}).items() if not it)
 
-    def agreed_date_s(self, steady_s: float | None) -> float:
+    def agreed_date_s(self, steady_s: float | None, has_date_jumped: bool) -> float:
         """The latest that most replicas' clocks have reached, or all that are in reach.
 
-        But those that have jumped do not outvote one that has not. Such a clock shows `steady_s`
-        and any outages since all last agreed, so it is taken to be the earliest that is not behind.
+        But those that have jumped do not outvote one that still shows `steady_s`, as all would if
+        none had since they last agreed. That date lacks any outages. So once a jump has been seen,
+        the steady clock is taken to be the earliest that is not behind it.
         """
         told = (self.greetings[peer].date_s for peer in self.others if self.reaches(peer))
         dates_s = sorted((self.date_s, *told), reverse=True)
         agreed_s = dates_s[: self.replicas // 2 + 1][-1]
         if steady_s is None or abs(agreed_s - steady_s) <= CLOCKS_AGREE_S:
             return agreed_s
-        not_behind_s = (it for it in dates_s if it >= steady_s - CLOCKS_AGREE_S)
-        earliest_s = min(not_behind_s, default=agreed_s)
+        most_s = math.inf if has_date_jumped else CLOCKS_AGREE_S
+        fitting_s = (it for it in dates_s if -CLOCKS_AGREE_S <= it - steady_s <= most_s)
+        earliest_s = min(fitting_s, default=agreed_s)
         return min(earliest_s, max(agreed_s, steady_s))  # it may itself have jumped ahead
 
     def dating(self, own_s: float) -> Dating:

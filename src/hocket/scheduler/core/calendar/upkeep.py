@@ -18,7 +18,10 @@ def advance(state: State, has_clock_moved: bool, entry: Entry) -> None:
     """An entry stays until it has ended by every clock, and comes back if one is set back."""
     ledger, other_clocks_s = state.ledger, entry.other_clocks_s
     if entry.agreeing == "all" or (entry.agreeing == "most" and ledger.agreed_origin_s is None):
-        ledger.agreed_origin_s = ledger.origin_s
+        ledger.agreed_origin_s, ledger.has_date_jumped = ledger.origin_s, False
+    elif ledger.agreed_origin_s is not None:
+        moved_s = ledger.origin_s - ledger.agreed_origin_s
+        ledger.has_date_jumped |= any(abs(moved_s + it) <= LOOK_S for it in other_clocks_s)
     if not (entries := ledger.past_calendar + ledger.calendar):
         return
     pairs = zip_longest(other_clocks_s, ledger.other_clocks_s, fillvalue=0.0)

@@ -116,6 +116,7 @@ class Ledger(Struct):
     calendar: tuple[Reservation, ...] = ()  # by their starts, until they have ended
     other_clocks_s: tuple[float, ...] = ()  # as in `Entry`, while there is a calendar
     agreed_origin_s: float | None = None  # `origin_s`, when all clocks last agreed
+    has_date_jumped: bool = False  # since then, while some clock was seen to stay as it was
     past_calendar: tuple[Reservation, ...] = ()  # the last to end, in case the clock was wrong
     loan_review: LoanReview | None = None
     former_sizes: FormerSizes | None = None
