@@ -124,6 +124,7 @@ def test_every_job_since_the_backup_comes_back_with_its_end_dates_and_charge(tmp
         assert back[2] == pytest.approx(charges_s, abs=1)
         assert site.used_s([None, None]) == pytest.approx([sum(by_hour_s)], abs=len(jobs))
         # What came back has its own dates. Only the backup's usage is spread between two readings.
-        assert site.used_s([idle_since_s, None]) <= [in_backup_s]
+        [while_idle_s], now_s = site.used_s([idle_since_s, None]), time.time()
+        assert while_idle_s <= in_backup_s * (now_s - idle_since_s) / (now_s - min(dates_s)) + 1
         assert site.used_s(hours_s) == pytest.approx(by_hour_s, abs=in_backup_s + 8)
         assert runs.read_text() == ran and "former.key" not in site.attempt("doctor").stdout
