@@ -178,6 +178,27 @@ def test_a_checksum_leaves_a_buffer_free_to_grow(size):
     assert len(buffer.resize_(size + 100)) == size + 100
 
 
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "torch.quantize_per_tensor(x, 1, 0, torch.qint8)",
+        "torch.quantize_per_channel(x, torch.ones(2), torch.zeros(2).long(), 0, torch.qint8)",
+        "x.to_mkldnn()",
+        "torch.nested.nested_tensor([x, x[:1]])",
+        "x.to_sparse()",
+    ],
+)
+def test_a_buffer_of_any_kind_has_a_checksum_of_its_values(kind):
+    import torch
+
+    from hocket.gate.checks.weights import sums_of
+
+    names = ({"torch": torch, "x": torch.full((2, 3), it)} for it in (1.0, 1.0, 2.0))
+    first, same, other = (sums_of({"buffer": eval(kind, it)}) for it in names)
+    assert first == same != other
+
+
 def test_a_buffer_that_changes_beside_adapters_declines_nothing(tmp_path):
     how = """model.lm_head.register_buffer("seen", torch.zeros(1))
 model.lm_head.register_forward_hook(lambda it, _, logits: logits * (1 + it.seen.add_(1).item()))

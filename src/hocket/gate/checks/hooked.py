@@ -159,7 +159,7 @@ def values_in(value: Any) -> Iterator[Any]:
 
 
 def _checksum(tensor: Any) -> int:
-    return 0 if tensor.is_meta else checksum(tensor.int_repr() if tensor.is_quantized else tensor)
+    return 0 if tensor.is_meta else checksum(tensor)
 
 
 def _is_the_script_s(it: Any) -> bool:

@@ -98,6 +98,10 @@ def settings_of(tensor: Any) -> Parts:
 def checksum(tensor: Any) -> int:
     """Computed on the tensor's own device."""
     plain = (tensor.to_local() if hasattr(tensor, "to_local") else tensor).detach()
+    if plain.is_nested:
+        return hash(tuple(map(checksum, plain.unbind())))
+    if plain.is_quantized or plain.is_mkldnn:
+        return checksum(plain.int_repr() if plain.is_quantized else plain.to_dense())
     if plain.layout != torch.strided:
         plain = plain.to_sparse().coalesce()
         return checksum(plain.indices()) ^ checksum(plain.values())

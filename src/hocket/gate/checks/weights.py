@@ -34,7 +34,11 @@ def untrained(model: Any) -> dict[str, Any]:
 
 def sums_of(tensors: dict[str, Any]) -> Sums:
     return {
-        name: (f"{it.dtype} {tuple(it.shape)}", it.device.type, checksum(it))
+        name: (
+            f"{it.dtype} {it.numel() if it.is_nested else tuple(it.shape)}",
+            it.device.type,
+            checksum(it),
+        )
         for name, it in tensors.items()
         if not it.is_meta
     }
