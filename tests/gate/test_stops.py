@@ -276,6 +276,7 @@ if __name__ == "__main__":
     assert [next(rows).item() for _ in range(9)] == [*range(1, 10)]
     torch.utils.data._utils.signal_handling._remove_worker_pids(id(rows))  # as a loader does first
     rows._workers[0].terminate(), rows._workers[0].join()
+    assert rows._workers[0].exitcode == 0, rows._workers[0].exitcode
 """)
     assert subprocess.run([sys.executable, script], timeout=120).returncode == 0
 

@@ -86,7 +86,11 @@ def _start(process: Any) -> None:
     catches = isinstance(getattr(handler, "__self__", None), OuterSignal)
     if (catches or may_catch) and getattr(target, "__module__", None) == _WORKER:
         process._target = partial(_work, process._target)
-        _usual_start(process)
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [_LEAVE])  # for threads that imports start
+        try:
+            _usual_start(process)
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         process._popen.terminate = partial(process._popen._send_signal, _LEAVE)
     else:
         _usual_start(process)
