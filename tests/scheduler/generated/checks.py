@@ -9,7 +9,7 @@ from hocket.model.messages import PROPOSAL_SLACK_S
 from hocket.scheduler.api.job_summaries import summary
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state import elements, parts, snapshot
+from hocket.scheduler.core.state import elements, snapshot
 from hocket.scheduler.core.state.credentials import is_revoked
 from hocket.scheduler.core.state.digest import Digester
 from hocket.scheduler.core.state.state import State
@@ -79,11 +79,12 @@ class Checks:
             for number in range(len(state.servers))
         ]
         changed = {number for number, old in enumerate(before) if old != self._launches[number]}
-        relisted = (job.placement.servers for job in parts.relisted(state, state.changes))
-        for number in changed.difference(state.changes.servers, *relisted):
+        for number in changed - state.changes.servers:
             departed = {it.task.job for it in state.servers[number].departed}  # told once booked
             staying = [launch for launch in before[number] if launch.job not in departed]
-            assert staying == self._launches[number], entry
+            for old, new in zip(staying, self._launches[number], strict=True):
+                is_relisted = new.job in state.changes.relisted
+                assert new == (replace(old, parts=new.parts) if is_relisted else old), entry
 
     def _check_jobs(self, site):
         state, before = site.state, self._placed
