@@ -10,7 +10,6 @@ import signal
 import socket
 import ssl
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial
@@ -23,7 +22,7 @@ from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.idle import Idle
 from hocket.client.step_news import NO_SHIM, SERVER_LOST, ComponentEnded, OwnStep, Teller, has_ended
 from hocket.client.steps import Step, WaitsOn, merged
-from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S, STEP_WARN_S
+from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
 from hocket.model import routes, steps
 from hocket.model.api import Problem
 from hocket.model.batch import NO_KILL_VARIABLE, OF_A_COMPONENT
@@ -136,8 +135,7 @@ def forward_signals() -> Iterator[_Steps]:
     """Passes this process's signals on to the steps that are put in the list, and closes those.
 
     The job's own warning is not passed on, since every shim gives that to its steps by itself.
-    The exceptions are steps that a finished job has left running on its other servers, and those
-    in other components, which may hear of the script's end only once it is over.
+    The exception is for steps that a finished job has left running on its other servers.
     Enter it in the main thread before making others, which must inherit its mask of signals.
     """
     started = _Steps()
@@ -179,8 +177,6 @@ def _forward(started: _Steps, is_over: threading.Event) -> None:
         if warning and (unwarned := started[warned:]):
             warned += len(unwarned)
             _in_thread(partial(_warn_if_finished, unwarned, warning))
-            for afar in (it for it in unwarned if isinstance(it, OwnStep) and it.part):
-                _in_thread(partial(_warn_if_untold, afar, warning))
         for step in list(started) if received else ():
             for name in received[sent.get(step, 0) :]:
                 _in_thread(partial(step.signal, name))
@@ -194,15 +190,6 @@ def _warn_if_finished(started: list[Step], warning: StepSignal) -> None:
         if elsewhere and _shim_on(0).tell("warned", steps.News("warned")).has_finished:
             for step in elsewhere:
                 _in_thread(partial(_warn_leftover, step, warning))
-
-
-def _warn_if_untold(step: OwnStep, warning: StepSignal) -> None:
-    """A second signal could spoil its save, so a shim that does not say is left to itself."""
-    time.sleep(STEP_WARN_S)
-    with suppress(Refused):
-        shim = Teller(_shim_on(step.node_rank, step.part).tell)
-        if shim.tell(steps.News("asking")).is_ending is False:
-            step.signal(warning)
 
 
 def _warn_leftover(step: Step, warning: StepSignal) -> None:

@@ -21,7 +21,6 @@ STEP_RETRY_S = 10.0  # for one request, which is then made again
 STEP_LAST_WORDS_S = 120.0  # from the first message of a collective's timeout to the task's exit
 STEP_END_S = 3.0  # for the request that ends a step
 STEP_FORWARD_S = 0.05  # between looks for new steps that have missed a signal
-STEP_WARN_S = 2.0  # after a script's warning, for its other components to get their own
 STEP_NEWS_S = 0.1  # before the job's first shim is told again what became of a step
 STEP_FULL_S = 0.25  # the longest pause before input that was not taken is sent again
 TWICE_WITHIN_S = 1.0  # a second Ctrl-C so soon hangs up a step that has no terminal

@@ -163,7 +163,7 @@ class Heard(Struct, frozen=True):
     lost: tuple[int, ...] = ()  # to `asking`: the node ranks that the job goes on without
     is_signalled: bool = False  # to `asking`: the job is ending, and its script cannot go on
     step_number: int | None = None  # to `counts_a_step`, which a shim of 0.5 passes over
-    is_ending: bool | None = None  # to `asking`: its processes may have been told to end
+    is_ending: bool = False  # to `asking`: the job's processes may have been told to end
     parts: tuple[int, ...] = ()  # to `over`: the later components in which others have steps open
 
 
