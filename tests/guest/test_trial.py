@@ -2,9 +2,11 @@
 
 import os
 import sysconfig
+import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.cli.main import run
 from hocket.guest import pair
@@ -12,6 +14,7 @@ from hocket.guest.pair import ALONE, PLACED, TIMED, UNTIMED, Arm, Loop, choose
 from hocket.guest.report import Report
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.api import FINISHED
+from hocket.model.calendar_api import NewReservation
 from hocket.model.errors import HocketError
 
 
@@ -58,6 +61,21 @@ def test_with_no_site_it_leaves_no_report(tmp_path, capfd):
     assert run(["trial", "--wait=0", f"--site={tmp_path}", f"--report={tmp_path}/report"]) == 1
     assert "no trial was run" in capfd.readouterr().err
     assert not (tmp_path / "report").exists()
+
+
+def test_its_jobs_start_in_a_short_allocation_and_a_crash_still_ends_it(tmp_path, monkeypatch):
+    once = f"if not os.path.exists(ran := '{tmp_path}/ran'): os.mkdir(ran); sys.exit('no luck')"
+    (script := tmp_path / "job.py").write_text(f"import os, sys\n{once}\nprint('trial: []')")
+    monkeypatch.setattr(pair, "SCRIPT", script)
+    with (
+        Lab(lab_cluster(1, 1), tmp_path / "site", loopback=True, replicas=1) as lab,
+        lab.client() as client,
+    ):
+        trial = pair.Pair(client, client.pools()[0], 8, print)
+        end = NewReservation("end", time.time() + 400, None, 9000, "server0", maintenance=True)
+        client.reserve(replace(end, ends_allocation=True))
+        with pytest.raises(HocketError, match="failed: no luck"):
+            trial.probe()
 
 
 @pytest.mark.slow

@@ -145,6 +145,7 @@ class Pair:
                 "workdir": "",
                 "tap": False,
                 "time_limit_s": PATIENCE_S + 4 * ROUNDS * self._round_s,
+                "restarts": 1,  # or that whole limit would have to fit in a guest's allocation
                 **more,
             }
         )
@@ -181,15 +182,17 @@ class Pair:
         give_up_s = time.monotonic() + PATIENCE_S
         while time.monotonic() < give_up_s:
             status, text = self._client.status(job), ""
-            if status.state not in ("queued", "held", "starting"):
+            has_failed = bool(status.restarts_used)  # a restart would spoil the measurement
+            if has_failed or status.state not in ("queued", "held", "starting"):
                 with suppress(HocketError):
-                    pages = self._client.read_log(job, rank=0)
+                    pages = self._client.read_log(job, attempt=1 if has_failed else None, rank=0)
                     text = b"".join(page.data for page in pages).decode(errors="replace")
             whole = text.split("\n")[:-1]
             said = [json.loads(it.removeprefix(_PREFIX)) for it in whole if it.startswith(_PREFIX)]
-            if status.state in api.FINISHED and (status.state != "succeeded" or len(said) < lines):
+            state = "failed" if has_failed else status.state
+            if state in api.FINISHED and (state != "succeeded" or len(said) < lines):
                 last = next((it for it in reversed(whole) if not it.startswith(_PREFIX)), "")
-                raise HocketError(f"job {job} {status.state}: {last[:200] or status.reason}")
+                raise HocketError(f"job {job} {state}: {last[:200] or status.reason}")
             if len(said) >= lines:
                 return said
             time.sleep(POLL_S)
