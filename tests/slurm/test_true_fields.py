@@ -7,6 +7,7 @@ import pytest
 from hocket.cli.main import run as hocket
 from hocket.model import words
 from hocket.slurm.main import run
+from hocket.slurm.script import options_of
 from tests.scheduler.served import Served
 
 
@@ -60,6 +61,7 @@ def test_a_borrower_is_not_shown_with_the_qos_of_owners(admin, says):
 def test_repeated_options_are_all_honoured_or_refused(admin, says, submit, capsys):
     first, second = submit(""), submit("")
     more = f"-d afterok:{first} -d afterok:{second} --exclude server0 --exclude server1"
+    more += " --dependency= --exclude="
     spec = admin.status(says(f"hocket submit {more} -- true")).spec
     assert (spec.dependency, spec.exclude) == (
         f"afterok:{first},afterok:{second}",
@@ -72,6 +74,13 @@ def test_repeated_options_are_all_honoured_or_refused(admin, says, submit, capsy
 def test_an_empty_value_in_a_script_does_not_swallow_the_next_option(admin, says):
     Path("job.sbatch").write_text('#!/bin/sh\n#SBATCH --comment "" --hold -G1 ""\ntrue\n')
     assert admin.status(says("sbatch --parsable job.sbatch")).state == "held"
+
+
+@pytest.mark.parametrize("flag", ["--requeue", "--exclusive", "-Q"])
+def test_an_empty_word_after_a_flag_is_passed_over(flag):
+    lines = (f'#SBATCH {flag} {word} --comment "" --hold' for word in ('""', ""))
+    with_it, without = (options_of(line, {}) for line in lines)
+    assert with_it == without and with_it["comment"] == with_it["hold"] == ""
 
 
 def test_a_name_does_not_replace_those_of_a_sets_parts(admin, capsys):

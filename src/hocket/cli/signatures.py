@@ -116,7 +116,7 @@ def _parameter(declared: inspect.Parameter, mark: Argument) -> click.Parameter:
 def _as_one(adds: bool, _: object, __: object, values: tuple[str, ...]) -> str | None:
     if len(set(values)) > 1 and not adds:
         raise click.BadParameter("it cannot be given more than once")
-    return ",".join(dict.fromkeys(values)) if values else None
+    return ",".join(dict.fromkeys(filter(None, values))) if values else None
 
 
 def _in_usage(metavar: str, is_required: bool, is_list: bool) -> str:

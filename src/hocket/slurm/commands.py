@@ -32,9 +32,9 @@ class Command:
             or variable.startswith("SBATCH_") == (name == "sbatch")
         }
 
-    def parse(self, words: Sequence[str]) -> tuple[Options, list[str]]:
-        """The options, and the words after them. Refuses what the table refuses."""
-        options, others = self.syntax.parse(words)
+    def parse(self, words: Sequence[str], mixed: bool = False) -> tuple[Options, list[str]]:
+        """The options, and the other words. Refuses what the table refuses."""
+        options, others = self.syntax.parse(words, mixed)
         for name, value in options.items():
             self._check(name, value, f"--{name}")
         return options, others

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise, zip_longest
+from itertools import zip_longest
 from pathlib import Path
 
 from hocket.client.logins import NOT_TEXT
@@ -21,7 +21,6 @@ _DIRECTIVE = patterns.lazy(r"#SBATCH|#SLURM(?=\s+-)")
 _NEXT_COMPONENT = re.compile(r"(?i)\s+(het|pack)job\s*(#.*)?")
 _OF_ANOTHER_SCHEDULER = patterns.lazy(r"#(PBS|BSUB)(?=\s+-)")
 _WORD = patterns.lazy(r"""\s*((?:\\.?|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|[^\s"'#\\])+)""")
-_AN_OPTION = patterns.lazy(r"-\w|--[\w-]+")  # whose value may be the next word, and empty
 _QUOTING = patterns.lazy(r"""\\(.?)|"((?:\\.|[^"\\])*)"|'((?:\\.|[^'\\])*)'""")
 
 
@@ -84,9 +83,9 @@ def _options_in(
     options: Options = {}
     for line_number, line in lines:
         try:
-            found, others = SBATCH.parse(_words(line))
-            if others:
-                raise cannot_honour(repr(others[0]), "it is not an option")
+            found, others = SBATCH.parse(_words(line), mixed=True)
+            if stray := next(filter(None, others), None):  # a template may leave an empty word
+                raise cannot_honour(repr(stray), "it is not an option")
         except HocketError as error:
             raise HocketError(f"line {line_number} of the script: {error}") from None
         for name in found:
@@ -117,7 +116,7 @@ def _words(line: str) -> list[str]:
         end = found.end()
     if line[end:].lstrip()[:1] not in ("", "#"):
         raise HocketError("a quote is not closed")
-    return [word for last, word in pairwise(["", *words]) if word or _AN_OPTION.fullmatch(last)]
+    return words
 
 
 def _unquoted(part: re.Match[str]) -> str:
