@@ -1,5 +1,6 @@
 """Schedules in which a reservation and a longer time limit must outlast faults."""
 
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from msgspec.structs import replace
@@ -39,10 +40,17 @@ def extension(scene: Scene) -> None:
     """A gang gets more time while one agent is dead. Its old limit passes with no scheduler."""
     order = replace(RESIDENT_GANG, life_s=FIRST_LIMIT_S + TIMEOUTS_S, time_limit_s=FIRST_LIMIT_S)
     (job, starts), rig = scene.run(order), scene.rig
+
+    def is_shown() -> bool:
+        seen = rig.clients.status(job.key, job.job).seen
+        return bool(seen and seen.time_limit_s == LONG_LIMIT_S)
+
     scene.faults.kill_agent(starts[0].server)
-    update = partial(rig.clients.update, job.key, job.job, LONG_LIMIT_S)
-    expect("a longer limit", lambda: update().outcome == "done")
-    scene.faults.restart(*rig.lab.nodes)
+    with ThreadPoolExecutor(1) as pool:  # it is acknowledged only once the agent is back
+        update = pool.submit(rig.clients.update, job.key, job.job, LONG_LIMIT_S)
+        expect("a longer limit in the log", is_shown)
+        scene.faults.restart(*rig.lab.nodes)
+        expect("its acknowledgement", lambda: update.result().outcome == "done", within_s=0.0)
     scene.wait(TIMEOUTS_S)
     scene.faults.cut_power(replicas=rig.replicas)
     scene.faults.kill_agent(starts[1].server)
