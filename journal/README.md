@@ -285,7 +285,7 @@ These measure or check one commit, and tell of failed runs too. [Results](../doc
 | Goodput | [where-the-gpus-time-goes](where-the-gpus-time-goes.md), [goodput-of-release-0.3](goodput-of-release-0.3.md), [results-with-meshes](results-with-meshes.md), [results-on-real-logs](results-on-real-logs.md), [baselines-and-the-limit](baselines-and-the-limit.md), [baseline](baseline.md) |
 | Real bytes | [meshes-in-real-bytes](meshes-in-real-bytes.md), [results-on-kernel-ecmp](results-on-kernel-ecmp.md), [lab-results](lab-results.md) |
 | Scale | [operating-a-full-site](operating-a-full-site.md), [a-full-site-in-everyday-use](a-full-site-in-everyday-use.md), [peak-on-separate-machines](peak-on-separate-machines.md), [peak-under-everyday-load](peak-under-everyday-load.md), [scale-results](scale-results.md), [scale-against-others](scale-against-others.md), [a-long-wait-at-scale](a-long-wait-at-scale.md), [cost-of-the-fixes](cost-of-the-fixes.md) |
-| The promises, from outside | [scripts-of-earlier-releases](scripts-of-earlier-releases.md), [the-promises-of-0.5](the-promises-of-0.5.md), [checks-of-the-work-on-limits](checks-of-the-work-on-limits.md), [first-checks-of-0.6](first-checks-of-0.6.md), [the-last-checks-of-0.5](the-last-checks-of-0.5.md), [checking-hooks-and-guests](checking-hooks-and-guests.md), [checking-sets-and-no-kill](checking-sets-and-no-kill.md), [checking-relays-and-readers](checking-relays-and-readers.md), [checking-release-0.5](checking-release-0.5.md), [checking-release-0.4](checking-release-0.4.md), [checking-release-0.3](checking-release-0.3.md), [checking-ranges-and-relays](checking-ranges-and-relays.md), [checking-failures-from-outside](checking-failures-from-outside.md), [checking-stops-by-contract](checking-stops-by-contract.md), [checking-the-fixes-a-fourth-time](checking-the-fixes-a-fourth-time.md), [checking-the-fixes-a-third-time](checking-the-fixes-a-third-time.md), [checking-the-fixes-again](checking-the-fixes-again.md), [checking-the-fixes](checking-the-fixes.md), [checking-the-fine-print](checking-the-fine-print.md) |
+| The promises, from outside | [second-checks-of-0.6](second-checks-of-0.6.md), [scripts-of-earlier-releases](scripts-of-earlier-releases.md), [the-promises-of-0.5](the-promises-of-0.5.md), [checks-of-the-work-on-limits](checks-of-the-work-on-limits.md), [first-checks-of-0.6](first-checks-of-0.6.md), [the-last-checks-of-0.5](the-last-checks-of-0.5.md), [checking-hooks-and-guests](checking-hooks-and-guests.md), [checking-sets-and-no-kill](checking-sets-and-no-kill.md), [checking-relays-and-readers](checking-relays-and-readers.md), [checking-release-0.5](checking-release-0.5.md), [checking-release-0.4](checking-release-0.4.md), [checking-release-0.3](checking-release-0.3.md), [checking-ranges-and-relays](checking-ranges-and-relays.md), [checking-failures-from-outside](checking-failures-from-outside.md), [checking-stops-by-contract](checking-stops-by-contract.md), [checking-the-fixes-a-fourth-time](checking-the-fixes-a-fourth-time.md), [checking-the-fixes-a-third-time](checking-the-fixes-a-third-time.md), [checking-the-fixes-again](checking-the-fixes-again.md), [checking-the-fixes](checking-the-fixes.md), [checking-the-fine-print](checking-the-fine-print.md) |
 | Single features | [testing-the-tap](testing-the-tap.md), [recipes-under-faults](recipes-under-faults.md), [a-check-of-the-new-ends](a-check-of-the-new-ends.md), [framework-stops-second-check](framework-stops-second-check.md), [framework-stops-blind-count](framework-stops-blind-count.md), [counting-public-scripts](counting-public-scripts.md) |
 | Reviews | [reviews](reviews.md), [leads-on-isolation](leads-on-isolation.md), [leads-on-operating](leads-on-operating.md), [leads-on-saved-data](leads-on-saved-data.md), [leads-on-stops](leads-on-stops.md), [leads-on-the-queue](leads-on-the-queue.md) |
 | First days | [a-slurm-users-first-day](a-slurm-users-first-day.md), [an-outsiders-first-day](an-outsiders-first-day.md), [a-newcomers-half-hour](a-newcomers-half-hour.md) |

@@ -1,0 +1,3 @@
+# The second checks of 0.6
+
+## The fault run
