@@ -10,4 +10,4 @@
 
 **Cost.** Borrowers under the GPU parts are told only afterwards, so two graces can follow each other. The places are not in the log. A new leader finds them again, since borrowers that are leaving count as gone.
 
-**Tests.** `test_a_set_with_a_cpu_part_evicts_the_borrower_of_its_reservation`, and the next.
+**Tests.** `test_a_set_with_a_cpu_part_evicts_the_borrower_of_its_reservation`, and the next. The two graces have a strict xfail, `test_a_set_with_a_cpu_part_starts_after_one_grace`.

@@ -5,11 +5,14 @@ from msgspec.structs import replace
 
 from hocket.model.calendar_api import NewReservation
 from hocket.model.cluster import Cluster
+from hocket.model.messages import Exit
 from hocket.model.plan import Placement
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts import validator
 from hocket.scheduler.core.state import commands
+from tests.known_bugs import known_bug, the_bug
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct
+from tests.scheduler.queueing.test_crashing_sets import crash_if_running
 from tests.scheduler.queueing.test_sets import POOLS, SiteWithSets, job
 from tests.scheduler.queueing.test_sets_decided_whole import FOR_LONG, stoppable
 
@@ -140,6 +143,79 @@ def test_it_evicts_nobody_while_its_other_part_cannot_start():
     site.run(HOUR_S)
     assert not site.start_of(parts) and site.state.jobs[borrower].attempt == 1
     assert site.state.jobs[borrower].state == "running"
+
+
+def set_on_lent_servers(servers):
+    """Each has a borrower that uses its grace of 100 s."""
+    site, slow = with_a_reservation(1, servers), replace(BORROWER, grace_s=100)
+    lent = [site.submit(slow, Conduct(DAY_S, stubborn=True), "bob") for _ in range(servers)]
+    site.run(60)
+    specs = RESERVED, replace(RESERVED, accelerators=8, cores=None)
+    parts = site.submit_set(*(replace(it, restarts=0) for it in specs))
+    site.settle()
+    (told,) = (it for it in lent if site.state.jobs[it].state == "stopping")
+    return site, parts, site.state.jobs[told].placement.servers[0], [*{*lent} - {told}]
+
+
+def test_a_set_goes_elsewhere_if_the_server_of_its_borrower_falls_silent():
+    site, parts, awaited, others = set_on_lent_servers(3)
+    for name in others:
+        site.end_task(site.state.jobs[name].placement.servers[0], name, Exit("exited", 0))
+    site.silence(awaited)
+    site.run(3)
+    assert site.start_of(parts)
+
+
+def test_it_goes_elsewhere_if_that_borrower_lingers():
+    site, parts, awaited, others = set_on_lent_servers(3)
+    for name in others:
+        site.end_task(site.state.jobs[name].placement.servers[0], name, Exit("exited", 0))
+    site.silent.add(awaited)  # it stays connected, and reports no end
+    site.run(100 + 91)
+    assert site.start_of(parts)
+
+
+def test_it_evicts_no_other_borrower_if_that_server_is_back_at_once():
+    site, _, awaited, others = set_on_lent_servers(3)
+    site.silence(awaited)
+    site.run(1)
+    site.hear(awaited)
+    site.run(60)
+    assert [site.state.jobs[it].state for it in others] == ["running"] * 2
+
+
+@known_bug("the borrowers under its GPU parts are told once those under its CPU parts have gone")
+def test_a_set_with_a_cpu_part_starts_after_one_grace():
+    site, slow = with_a_reservation(1, 2), replace(BORROWER, grace_s=100)
+    for _ in range(2):
+        site.submit(slow, Conduct(DAY_S, stubborn=True), "bob")
+    site.run(60)
+    specs = RESERVED, replace(RESERVED, accelerators=16, cores=None)
+    began_s, parts = site.now_s, site.submit_set(*(replace(it, restarts=0) for it in specs))
+    site.run(600)
+    started_s = max(site.started_s[it] for it in parts)
+    with the_bug():
+        assert started_s <= began_s + 110
+
+
+@pytest.mark.parametrize("crashing", [0, 1])
+def test_a_set_with_a_cpu_part_evicts_nobody_in_its_pause(crashing):
+    site = with_a_reservation(1, 2)
+    lent = [site.submit(BORROWER, FOR_LONG, "bob") for _ in range(2)]
+    site.run(60)
+    specs = RESERVED, replace(RESERVED, accelerators=8, cores=None)
+    parts = site.submit_set(*(replace(it, restarts=9) for it in specs), run_s=HOUR_S)
+
+    def evictions_after(seconds):
+        for _ in range(seconds):
+            crash_if_running(site, parts[crashing])
+        return sum(site.state.jobs[it].totals.evictions for it in lent)
+
+    before = evictions_after(120)  # two starts, and one after the first pause
+    assert site.state.jobs[parts[crashing]].restarts_used == 3
+    assert evictions_after(160) == before
+    evictions_after(120)
+    assert site.state.jobs[parts[crashing]].restarts_used == 4
 
 
 def test_no_borrower_is_evicted_for_a_cpu_job_that_would_then_be_late_for_the_calendar():

@@ -32,6 +32,20 @@ def test_no_job_is_stopped_for_one_that_its_save_could_make_late_for_the_calenda
     assert (site.state.jobs[slow].state == "running") != starts
 
 
+@pytest.mark.parametrize("closing", range(3))
+def test_a_wide_job_is_stopped_for_those_of_its_servers_that_stay_open(closing):
+    site = Site(Cluster.regular(1, 3))
+    site.has_true_clock = True
+    site.submit(JobSpec(("train",), 24, **SAVING), Conduct(DAY_S, stubborn=True))
+    site.run(HOUR_S)
+    start_s = site.now_s + 2 * HOUR_S + 300
+    entry = NewReservation("fans", start_s, None, DAY_S, f"server{closing}", maintenance=True)
+    site.do(commands.Reserve(entry))
+    urgent = site.submit(JobSpec(("urgent",), 8, priority=10, time_limit_s=2 * HOUR_S), ENDLESS)
+    site.run(610)
+    assert urgent in site.started_s
+
+
 @pytest.mark.trips_the_brake
 def test_a_job_that_never_takes_its_room_stops_others_ever_more_seldom(monkeypatch):
     site = Site(Cluster.regular(1, 1))

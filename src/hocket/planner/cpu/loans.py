@@ -59,6 +59,11 @@ class Loans:
     def note(self, name: str, recall: Recall) -> None:
         self._awaited[name], self.has_news = recall, True
 
+    def grace_s(self, name: str) -> float:
+        """The longest of the borrowers that a job awaits."""
+        recall = self._awaited.get(name, Recall({}, []))
+        return max((it.request.grace_s for it in recall.borrowers), default=0.0)
+
     def take_back(self, name: str) -> list[Holder] | None:
         """The borrowers that have yet to be told to leave for a job. None once all have gone."""
         recall = self._awaited.get(name)

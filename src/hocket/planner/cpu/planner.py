@@ -112,6 +112,10 @@ class CpuPlanner:
         """For a tentative group that has its place. None if no borrower is left in its way."""
         return self._pool_for(self._requests[name]).evict_for(name) if self.has(name) else None
 
+    def grace_s(self, name: str) -> float:
+        """The longest of those borrowers."""
+        return self._pool_for(self._requests[name]).loans.grace_s(name) if self.has(name) else 0.0
+
     def news_of_loans(self) -> SiteView | None:
         """For the trainings' planner, if the servers that may not be lent have changed."""
         if not any(pool.loans.has_news for pool in self._pools.values()):

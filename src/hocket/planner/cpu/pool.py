@@ -83,7 +83,7 @@ class CpuPool:
         self._scene = fit.Scene(pool, Fleet())
         self._calendar = Calendar(self._scene, min_run_s)
         self.queue = _Queue(Kinds(self._calendar))
-        self._parts_turn_s = math.inf  # when the phase of a part that is beside another ends
+        self._parts_turn_s = math.inf  # when a pause ends, or the phase of a part beside another
         self._servers: list[int] = []  # the cluster's numbers, by the pool's own
         self._own: dict[int, int] = {}
         self._own_entries = OwnEntries(pool.name, self._own)
@@ -278,7 +278,9 @@ class CpuPool:
         return start
 
     def _recall_for(self, request: Request, now_s: float) -> Recall | None:
-        if not (request.reserved and self.loans.borrowers):
+        if is_paused := _is_paused(request, now_s):
+            self._parts_turn_s = min(self._parts_turn_s, request.spares_until_s)
+        if is_paused or not (request.reserved and self.loans.borrowers):
             self.loans.forget(request.name)
             return None
         if len(self._servers) > BLOCK and 0 < now_s - self._evicted_s < REVIEW_S:
@@ -402,7 +404,7 @@ class CpuPool:
 
     def _likeness(self, request: Request, now_s: float) -> object:
         """If one job finds no room, then nor would another for which this is the same."""
-        return tuple(
+        return _is_paused(request, now_s), tuple(
             (kind_of(it), it.servers, _restrictions(it), self._kept_from(it, request.name, now_s))
             for it in self._parts(request)
         )
@@ -491,6 +493,11 @@ class CpuPool:
 
 def _reservation(request: Request) -> str | None:
     return request.reservation if request.reserved else None
+
+
+def _is_paused(request: Request, now_s: float) -> bool:
+    """It keeps crashing, or its set does, so it evicts nobody."""
+    return request.spares_until_s > max(0.0, now_s)
 
 
 def _restrictions(request: Request) -> object:

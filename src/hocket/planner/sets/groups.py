@@ -65,6 +65,9 @@ def groups_of(parts: Iterable[Request], cluster: Cluster) -> list[Group]:
         kind = part.exclude or "", part.reservation or "", part.segment
         alike[(1, pool, *kind) if part.accelerators else (0, pool)].append(part)
     shared = partial(replace, priority=priority, submit_s=submit_s, is_tentative=len(alike) > 1)
+    paused = partial(replace, spares_until_s=max(it.spares_until_s for it in parts))
+    for own in alike.values():  # the validator puts off the evictions for accelerators
+        own[:] = (part if part.accelerators else paused(part) for part in own)
     return [Group(list(map(shared, own)), cluster) for _, own in sorted(alike.items())]
 
 

@@ -19,7 +19,8 @@ part of the quota. Only one set of a tenant does so at a time, and it rests agai
 ahead of it for the quota. So nothing waits for a part that is kept for something that waits for it.
 
 A reservation's CPU parts may have a place that borrowers are on. Those are evicted once all groups
-have places, which the set keeps until they have gone.
+have places, which the set keeps until they have gone. It begins again if they linger, or if
+it loses a server.
 
 Noted places are not in the log. A new planner begins where the log has the set's standing.
 """
@@ -32,7 +33,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Request
+from hocket.model.job import OVERDUE_S, SILENCE_S, Request
 from hocket.model.planning import (
     Decision,
     Explanation,
@@ -41,6 +42,7 @@ from hocket.model.planning import (
     JobView,
     Replan,
     RoomKept,
+    ServerView,
     SiteView,
     Standing,
     Start,
@@ -53,7 +55,6 @@ ANSWER_S = 5.0  # a busy planner has so long to place the next group
 REST_S = 30.0
 WATCHED = 64  # resting sets, which are tried as soon as enough of their quota is free
 PASSED_S = 3600.0  # before a set gathers its quota, which leaves servers idle
-EVICTING_S = 700.0  # beyond any borrower's grace; then the set looks for other places
 LONGEST_KEPT_S = 6 * 3600.0  # since the group that is waited for may never fit
 
 
@@ -88,6 +89,7 @@ class WithSets(WithCpuJobs):
         self._set_of: dict[str, str] = {}  # by waiting part
         self._with_places: dict[_Set, None] = {}
         self._evicting: dict[_Set, float] = {}  # those that have all their places, until when
+        self._lost_s: dict[int, float] = {}  # by unusable server, when no set waits for it any more
         self._resting: dict[_Set, float] = {}  # until when
         self._over_quota: dict[_Set, None] = {}  # of those, the ones that running jobs keep out
         self._unjudged: dict[_Set, None] = {}  # queued since the last round, whatever the quota
@@ -105,6 +107,8 @@ class WithSets(WithCpuJobs):
             self._follow(fact)
             return
         super().tell(fact)
+        if isinstance(fact, ServerView):
+            self._follow_servers(fact)
         if isinstance(fact, SiteView) and fact.quotas:
             queued = (it for it in self._sets.values() if it.queued is not None)
             self._unjudged |= dict.fromkeys(it for it in queued if it.tenant in fact.quotas)
@@ -152,6 +156,19 @@ class WithSets(WithCpuJobs):
         for name in starts_s.keys() & self._set_of.keys():
             starts_s |= dict.fromkeys(self._sets[self._set_of[name]].views, starts_s[name])
         return Forecast(starts_s)
+
+    def _follow_servers(self, view: ServerView) -> None:
+        if view.usable:
+            for server in view.servers:
+                self._lost_s.pop(server, None)
+        else:
+            lost_s = -math.inf if view.silent_s is None else view.silent_s + SILENCE_S
+            self._lost_s |= dict.fromkeys(view.servers, lost_s)
+
+    def _has_lost_a_server(self, waiting: _Set, now_s: float) -> bool:
+        starts = (each for it in waiting.places.values() for each in (it, *it.others))
+        servers = (server for each in starts for server in each.placement.servers)
+        return any(self._lost_s.get(server, math.inf) <= now_s for server in servers)
 
     def _follow(self, view: JobView) -> None:
         name, number = view.job, view.together.set if view.together else self._set_of[view.job]
@@ -254,13 +271,17 @@ class WithSets(WithCpuJobs):
             self._enqueue(waiting, lacking[0])
             return
         self._with_places.pop(waiting, None)
-        waiting.queued, self._evicting[waiting] = None, now_s + EVICTING_S
+        grace_s = max(self._cpu.grace_s(group.name) for group in groups)
+        waiting.queued, self._evicting[waiting] = None, now_s + grace_s + OVERDUE_S
         yield from self._start_or_evict(waiting, now_s)
 
     def _start_or_evict(self, waiting: _Set, now_s: float) -> Iterator[Decision]:
         groups, places = waiting.groups, waiting.places
-        if now_s > self._evicting[waiting]:
-            yield from self._rest(waiting)
+        is_overdue = now_s >= self._evicting[waiting]
+        if is_overdue or (len(groups) > 1 and self._has_lost_a_server(waiting, now_s)):
+            self._leave_the_queues(waiting)
+            self._begin(waiting)
+            self._is_asking = True
             return
         evictions = [self._cpu.evict_for(group.name) for group in groups]
         if any(stops is not None for stops in evictions):

@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.model.job import EVICTING_SLACK_S
+from hocket.model.job import EVICTING_SLACK_S, OVERDUE_S, SILENCE_S
 from hocket.model.plan import Placement
 from hocket.model.planning import Start
 from hocket.scheduler.core.attempts import backoff, tasks, vacating
@@ -26,8 +26,6 @@ from hocket.scheduler.core.state.job import Claim, Job
 from hocket.scheduler.core.state.leaving import Cause
 from hocket.scheduler.core.state.state import State
 
-SILENCE_S = 2.0  # an agent finds another replica within this
-OVERDUE_S = 90.0  # after a borrower's grace; a health check may hold its slots for most of that
 FIRST_PAUSE_S = 60.0  # before a job that has crashed twice may evict; then fourfold with each crash
 LONGEST_PAUSE_S = 3600.0
 LOOK_AGAIN_S = 15.0  # meanwhile, for slots that are idle
