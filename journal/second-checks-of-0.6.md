@@ -24,7 +24,7 @@ So 25 of 40 came from fixes. **Four fixes were undone,** since their new bugs we
 - the `rm` that spared a save
 - the early warning of later components
 
-Each of them guessed what a script means, or signalled past the shim. No independent test has tried the last mends of steps and of the queue.
+Each of them guessed what a script means, or signalled past the shim. No independent test has tried the last mends of steps and of the queue, or the last form of the rule for unconfirmed limits.
 
 ## Tests that failed now and then
 

@@ -4,8 +4,8 @@
 
 **The cause.** The route told an extension by comparing with the log's limit, which that server had never had. It also looked only at a set's first part.
 
-**The fix.** The attempt records whether its limit has only fallen since all its shims had it. Every other change is checked, so a retry and each part get the same answer.
+**The fix.** Every change of the limit is checked, so a retry and each part get the same answer. A first fix spared limits that had only fallen, which took a field on the attempt and a rule for restores.
 
-**Its cost.** One field. A shorter limit also exits with 75 after a restore, or after an unconfirmed extension, while a server is away and the job may not run again.
+**Its cost.** A shorter limit also exits with 75, while a server is away and the job may not run again.
 
-**The tests.** `test_a_shorter_limit_is_no_safer_if_a_server_may_hold_a_still_shorter` in `tests/scheduler/core/test_extensions.py`, and `tests/end_to_end/test_extensions.py`.
+**The tests.** `test_a_shorter_limit_is_in_doubt_too_until_its_server_has_it` in `tests/scheduler/core/test_extensions.py`, and `tests/end_to_end/test_extensions.py`.

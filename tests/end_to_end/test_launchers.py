@@ -112,8 +112,16 @@ def test_a_job_with_its_own_local_address_is_planned_as_it_will_run(hocket):
 @pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
 def test_a_script_that_says_one_node_in_a_variable_fails(hocket, batch):
     options = "--nnodes $NODES --node_rank 0 --master_addr localhost --master_port 6000"
-    status, log = run(hocket, f"NODES=1\n{'srun ' * batch}torchrun {options} worker.py", 2, batch)
+    (hocket.folder / "same.py").write_text("import time; time.sleep(3)")
+    status, log = run(hocket, f"NODES=1\n{'srun ' * batch}torchrun {options} same.py", 2, batch)
     assert status.state == "failed" and "separate copies" in status.reason, log
+
+
+@pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
+def test_it_is_only_warned_if_its_program_may_pick_a_shard_by_its_server(hocket, batch):
+    options = "--nnodes $NODES --node_rank 0 --master_addr localhost --master_port 6000"
+    status, log = run(hocket, f"NODES=1\n{'srun ' * batch}torchrun {options} worker.py", 2, batch)
+    assert status.state == "succeeded" and status.warning, log
 
 
 @pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])

@@ -113,12 +113,12 @@ def test_it_is_not_acknowledged_while_the_old_limit_could_end_the_job_for_good(s
         ([2 * HOUR_S, HOUR_S, 900], False),
         ([300, "taken", 500, 400], False),
         (["restore", 500], False),
-        ([500], True),
-        ([500, 400], True),
-        ([2 * HOUR_S, "taken", HOUR_S], True),
+        ([500], False),
+        ([500, 400, "taken"], True),
+        ([2 * HOUR_S, HOUR_S, "taken"], True),
     ],
 )
-def test_a_shorter_limit_is_no_safer_if_a_server_may_hold_a_still_shorter(site, changes, is_safe):
+def test_a_shorter_limit_is_in_doubt_too_until_its_server_has_it(site, changes, is_safe):
     job = site.run(SHORT, 0)
     for change in changes:
         if change == "taken":

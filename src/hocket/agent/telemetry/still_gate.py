@@ -10,7 +10,7 @@ from hocket.agent.telemetry.open_files import Reading, open_files
 
 COMPUTING_CORES = 0.2  # far more than a script that polls
 
-_GATE_FILE = re.compile(r".*/hocket-[0-9a-f]+( \(deleted\))?")  # see `tags.channel_path`
+_GATE_FILE = re.compile(r".*/\.?hocket-[0-9a-f]+( \(deleted\))?")  # see `tags.channel_path`
 
 Doing = Literal["holds the gate", "computes", "rests"]
 

@@ -1,7 +1,7 @@
 """A running job's new time limit is confirmed only once its shims have taken it.
 
-If a shim may hold a shorter limit that would end the job for good, the outcome is unknown until
-then. Any other change is acknowledged, with the names of the servers that lack it.
+If an old limit would end the job for good, the outcome is unknown until then. For any other job it
+is acknowledged, with the names of the servers that lack it.
 """
 
 import asyncio
@@ -35,7 +35,7 @@ async def once_taken(replica: Replica, job_ids: Sequence[str], done: Done, began
 def check_is_safe(state: State, job_ids: Sequence[str], done: Done) -> None:
     """The job may have ended at its old limit since an earlier try."""
     for job in filter(None, map(state.jobs.get, job_ids)):
-        if job.spec.stoppable or job.may_run_again or job.latest.limit_only_fell:
+        if job.spec.stoppable or job.may_run_again:
             continue
         if job.is_placed and _without_the_limit(job):
             raise Refused("unknown", done.message)

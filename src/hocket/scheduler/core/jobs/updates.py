@@ -231,24 +231,13 @@ def _change_running(
     state: State, job: Job, old: JobSpec, is_limit_new: bool, event: str | None
 ) -> None:
     if is_limit_new:
-        has_only_fallen = _has_limit_only_fallen(state, job, old)
-        job = _with_a_new_version(state, job).with_attempt(limit_only_fell=has_only_fallen)
+        job = _with_a_new_version(state, job)
     job = state.put_job(job, event)
     if job.spec.trainer != old.trainer:  # which may be the cure for a declined stop
         stop_proposals.end_pause(
             state, job.with_attempt(declines=replace(job.latest.declines, count=0))
         )
     state.changes.servers.update(job.placement.servers)
-
-
-def _has_limit_only_fallen(state: State, job: Job, old: JobSpec) -> bool:
-    """Since all its shims last had the log's limit."""
-    attempt = job.latest
-    is_longer = (job.spec.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
-    if is_longer or may_have_another_limit(state, job):
-        return False
-    have_the_old = (max(1, row.limit_version) >= attempt.limit_version for row in attempt.rows)
-    return attempt.limit_only_fell or all(have_the_old)
 
 
 def growth_bytes(state: State, job: Job, name: str) -> int:

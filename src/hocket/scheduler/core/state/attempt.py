@@ -224,7 +224,6 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     leaves_by_s: float = 0.0  # the start of the first entry in its way, if placed on loan
     too_late: bool = False  # for the calendar or its credentials, so no further task may begin
     limit_version: int = 0  # rises with each new time limit, from 1
-    limit_only_fell: bool = False  # a shim that lacks the latest limit is known to hold no shorter
     standby: bool = False  # no task may start yet; see `standby`
     in_kept_room: bool = False  # its job had kept servers until it was placed; see `rooms`
     looped: bool = False  # some task has looped often enough to be expected to go on
