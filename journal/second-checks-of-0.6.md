@@ -62,7 +62,7 @@ It now sends the same one request, sees the new limit in the log, and has it con
 
 ## The outside check
 
-It ran only at 56cc90b1, before the fixes: seeds 3301 to 3303, with lost writes, with five replicas, and with every server behind a relay. Its 44 violations had no lost or doubled job. The tester traced the three of each kind that it prints.
+It first ran at 56cc90b1, before the fixes: seeds 3301 to 3303, with lost writes, with five replicas, and with every server behind a relay. Its 44 violations had no lost or doubled job. The tester traced the three of each kind that it prints.
 
 | violations | reading |
 | --- | --- |
@@ -70,6 +70,24 @@ It ran only at 56cc90b1, before the fixes: seeds 3301 to 3303, with lost writes,
 | 10 | It has 0.5's rule for failed prologs. |
 | 5 | It does not know late hours, or is stricter than the promise on a date or a limit. |
 | 5 | The tester's own `hocket trust-machines`, without which [the check hung](bugs/a-follower-of-a-forgotten-job-got-no-final-answer.md). |
+
+It then ran on the last source, with seed 3399 and 3 minutes of faults, and ended by itself. **It found 71 violations.**
+
+| violations | reading |
+| --- | --- |
+| 54 | A finished job's new field `runs` differs between answers. A status has it, and a list only if asked. That is a known issue. |
+| 11 | Totals exceed the sum of the jobs. The differences that it prints equal the late hours. |
+| 2 | Two parts of a set "ran twice". They followed the first part's restart, and were held for their user's failed prologs meanwhile. The check looks for the words "is queued again", which a held job lacks. |
+| 2 | Jobs whose prologs failed three times were not held. Probably 0.5's rule again; not traced. |
+| 2 | Charges are too low for tasks that ran on unheard. Both are shown as `charged_at_least`. |
+
+## The scripts of known bugs
+
+On the last source, 162 of the 163 scripts that need no idle machine pass, in one run. The other [cannot set its scene](scripts-of-earlier-releases.md). Those on a full site's limits were not run.
+
+## CI
+
+The first run had four failures, each of which repeated. One was [a bug of the product](bugs/a-hidden-gate-file-hid-hangs.md). The second, on 2b45acbe, passed in 18 minutes, with 11,806 passes and 99 expected failures. Both clones were new, but had their tools installed ahead.
 
 ## A GPU
 
